@@ -28,9 +28,7 @@ def kind_of(account):
         return "shadow"
     if account.rate < account.pace.budget.rate:
         return "learned limit"
-    if getattr(account, "needs_turn", False) and not account.has_turn:
-        return "/48 turn"
-    return "slow start" if getattr(account, "allowance_s", 0) > account.slot_s else "own slots"
+    return "slow start" if account.allowance_s > account.slot_s else "own slots"
 
 
 class Queues:

@@ -264,18 +264,6 @@ def test_heat_counts_queued_probes_and_follows_a_merge():
     assert routers.heated[PIECES[0]] == routers.hottest_s == pytest.approx(20, rel=0.1)
 
 
-def test_interfaces_that_answer_in_each_others_place_share_a_calendar_until_placed():
-    counter = Counter()
-    routers = counter.calendar.routers
-    counter.calendar.credit({address(n): 1 for n in range(100, 300)})
-    counter.book(siblings=[(piece, PIECES[0]) for piece in PIECES[1:]])
-    assert len({routers[piece].router.whole for piece in PIECES}) == 1
-    for piece in PIECES:
-        routers.passed(piece)
-    counter.run(20)
-    assert len({routers[piece].router.whole for piece in PIECES}) == len(PIECES)
-
-
 def test_a_lower_share_applies_to_probes_that_already_wait():
     counter = Counter()
     counter.book(claim(n, [(HUB[0], 1.0)]) for n in range(500))
@@ -309,8 +297,7 @@ def test_no_router_is_left_with_a_host_that_was_merged_away():
     for _ in range(3_000):
         a, b, c, d = random.choices(addresses, k=4)
         routers.now += 0.1
-        routers.age()
-        routers.suspect(a, b)
+        routers.host({a: b})
         routers.identify({c: d, a: random.choice([a, c])})
         routers.host({d: random.choice([None, b])})
         for router in routers.by_identity.values():

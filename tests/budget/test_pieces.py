@@ -3,25 +3,44 @@
 import numpy as np
 import pytest
 
-from hopfleet.core.job import Budget, Job
+from hopfleet.budget._calendar import pack_answers
+from hopfleet.core.findings import Signals
+from hopfleet.core.job import Budget
+from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.shard.identifier import Evidence
+from hopfleet.shard.keeper import Keeper
+from hopfleet.shard.news import write_news
 from tests.budget.test_calendar import Counter, claim, most_excess
 
+JOB = Drawing(4).sites("core edge").network().job()
 BUDGET = Budget()
 
 
 def in_block(block, number):
-    return bytes([0x20, 1]) + block.to_bytes(4) + number.to_bytes(10)
+    return (
+        bytes([0x20, 1]) + block.to_bytes(4) + (number + 1).to_bytes(2, "little") + (1).to_bytes(8)
+    )
 
 
-def ask_all(pieces, replies, is_tied=False, onward=None):
+def ask_all(pieces, replies, is_tied=False, hops_apart=0):
     """When each probe arrives, in a network so large that the hop limits guard nothing."""
-    counter = Counter(Job(range(1_000), (), ()), heard=())
+    counter, keeper = Counter(JOB, heard=()), Keeper(JOB, 1, 0.0)
+    keeper.calendar = counter.calendar
     counter.calendar.credit({in_block(100 + n // 20, n): 1 for n in range(4_000)})
-    routers = counter.calendar.routers
-    routers.signalling.update(pieces if is_tied else ())
-    for piece in pieces:
-        routers.passed(piece, *filter(None, [onward]))
     counter.calendar.credit(dict.fromkeys(pieces, replies))
+    rows = {
+        "links": [(piece, piece[:15] + b"\2", 0, False) for piece in pieces],  # each is an egress
+        "aliases": [(piece, Signals.COUNTER, piece[:7] + b"\1" * 9) for piece in pieces if is_tied],
+    }
+    turn = [
+        (0, piece, vantage, False, 0.02, 60 - vantage - hops_apart * n)
+        for n, piece in enumerate(pieces)
+        for vantage in range(4)
+    ]
+    for _ in range(2):
+        evidence = Evidence(list(write_news(rows)), pack_answers(turn * (replies // 8)), True, 1)
+        keeper.adopt(keeper.identifier.weigh(evidence), 0.0)
+    assert len({counter.calendar.routers[piece].router for piece in pieces}) == len(pieces)
     counter.book(
         (*claim(n, [(pieces[n % len(pieces)], 1.0)])[:8], (), ((pieces[n % len(pieces)], 1.0),))
         for n in range(2_000)
@@ -36,17 +55,17 @@ def assert_fits(times):
 
 
 @pytest.mark.parametrize(("count", "replies", "is_tied"), [(3, 400, True), (4, 2_000, False)])
-def test_busy_pieces_take_turns_to_go_fast(count, replies, is_tied):
+def test_busy_pieces_have_one_routers_share(count, replies, is_tied):
     assert_fits(times := ask_all([in_block(1, n) for n in range(count)], replies, is_tied))
-    assert len(times) > 5 * 60
+    assert len(times) > 5 * 45
 
 
-def test_pieces_that_neighbours_have_numbered_are_known_by_where_they_lead():
-    assert_fits(ask_all([in_block(n, 1) for n in range(3)], 2_000, onward=in_block(9, 1)))
+def test_pieces_that_neighbours_have_numbered_are_known_by_where_they_lie():
+    assert_fits(ask_all([in_block(n, 1) for n in range(3)], 2_000))
 
 
-def test_routers_of_other_blocks_need_not_wait():
-    assert len(ask_all([in_block(n, 1) for n in range(3)], 2_000)) > 5 * 130
+def test_routers_in_other_places_need_not_wait():
+    assert len(ask_all([in_block(1, n) for n in range(3)], 2_000, hops_apart=1)) > 5 * 130
 
 
 @pytest.mark.parametrize(("count", "replies"), [(18, 40), (8, 150)])

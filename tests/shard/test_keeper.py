@@ -1,7 +1,6 @@
 """The keeper, and what shards do when one takes over from another."""
 
 from hopfleet.core.addresses import parse, text
-from hopfleet.core.findings import Signals
 from hopfleet.core.job import Settings
 from hopfleet.shard.keeper import Keeper
 from hopfleet.shard.news import write_news
@@ -71,20 +70,14 @@ def test_a_successor_is_told_only_the_news_of_other_shards():
         assert advice(keeper, shard=shard).news == told
 
 
-def test_a_counter_earns_trust_only_once_it_has_tied_two_addresses():
-    keeper, (a, b, alone) = Keeper(JOB, EPOCH, 0.0), addresses("a", 3)
-    rows = [(a, Signals.COUNTER, None), (b, Signals.COUNTER, a), (alone, Signals.COUNTER, None)]
-    advice(keeper, write_news({"aliases": rows}))
-    assert keeper.calendar.routers.signalling == {a, b}
-
-
-def test_a_warm_round_books_the_last_rounds_pieces_together_from_its_start(tmp_path):
-    sketch, pieces = Sketch(), addresses("a", 6)
-    for piece, own in zip(pieces, addresses("e", 6), strict=True):
-        sketch.link([text(each) for each in (*addresses("b", 1), piece, own)])
-        for way_out in addresses("d", 3):
-            sketch.link([text(piece), None, text(way_out)])
-    last = sketch.build(tmp_path / "map")
-    routers = Keeper(sketch.job, EPOCH, 0.0, previous=last.directory).calendar.routers
-    assert len({routers[piece].router for piece in pieces}) > 1
-    assert len({routers[piece].router.whole for piece in pieces}) == 1
+def test_a_new_keeper_books_pieces_together_from_its_start(tmp_path):
+    sketch, (host, *pieces) = Sketch(), addresses("a", 6)
+    for piece, own in zip((host, *pieces), addresses("e", 6), strict=True):
+        sketch.link([text(piece), text(own)])
+        sketch.add("hosts", text(piece), text(host))
+    warm = Keeper(sketch.job, EPOCH, 0.0, previous=sketch.build(tmp_path / "map").directory)
+    successor = Keeper(JOB, EPOCH, 0.0, [to_findings({"hosts": [(it, host) for it in pieces]})])
+    for keeper in warm, successor:
+        routers = keeper.calendar.routers
+        assert len({routers[piece].router for piece in pieces}) == len(pieces)
+        assert {routers[piece].router.family for piece in pieces} == {routers[host].router.family}

@@ -1,5 +1,8 @@
-"""What a shard tells the calendar about a flow's neighbouring hops."""
+"""What a shard tells the calendar about who answered."""
 
+import numpy as np
+
+from hopfleet.core.bookings import ANSWER
 from hopfleet.core.probes import Method, Outcome, Result
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.planner.probing import Flow
@@ -10,29 +13,31 @@ from hopfleet.shard.outlook import Outlook
 from hopfleet.shard.requests import Request
 from hopfleet.shard.witness import Witness
 
-A, B, NEXT, TARGET = (bytes([0x20, n]) + bytes(14) for n in range(4))
+A, B, TARGET = (bytes([0x20, n]) + bytes(14) for n in range(3))
 
 
 def told(*traces):
-    """Each trace is another vantage's (hop, responder, quoted hop limit)."""
+    """Each trace is another vantage's (hop, responder, reply's hop limit)."""
     booker = Booker(0, 1)
     gauges = Gauges(len(traces))
     job = Drawing().sites("core edge").network().job()
     witness = Witness(booker, gauges, outlook := Outlook(job, gauges), Discovery(outlook), 0.0)
     for vantage, trace in enumerate(traces):
         flow = Flow(vantage, Method.UDP, TARGET, 0)
-        for hop, responder, quoted in trace:
+        for hop, responder, left in trace:
             request = Request()
             request.footprint, request.slot = (), 0.0
             request.flow, request.hop_limit, request.pools = flow, hop, (b"like",)
             request.flags = request.claim = 0
             result = Result(hop, Method.UDP, TARGET, 0, hop, Outcome.TIME_EXCEEDED, responder)
-            result.quoted_hop_limit = quoted
+            result.reply_hop_limit, result.rtt_ms = left, 500
             witness.take(request, result, 0.0)
             flow.results[hop] = result
     return booker
 
 
-def test_new_interfaces_that_lead_to_one_address_may_be_one_router():
-    assert told([(5, A, 1), (6, NEXT, 1)], [(9, NEXT, 1), (8, B, 1)]).siblings == [(B, A)]
-    assert not told([(5, NEXT, 1), (6, A, 1)], [(8, NEXT, 1), (9, B, 1)]).siblings
+def test_the_keeper_learns_where_each_reply_came_from():
+    booking = told([(5, A, 251)], [(8, B, 57)]).ask([], 0.0, 0.0, eager=True)
+    answers = np.frombuffer(booking.answers, ANSWER)
+    places = answers[["responder", "vantage", "reply_hop_limit", "delay_s"]]
+    assert places.tolist() == [(A, 0, 251, 0.25), (B, 1, 57, 0.25)]

@@ -96,6 +96,17 @@ class Graph:
     def before(self, node: Node) -> Collection[Node]:
         return self._before[node]
 
+    def after(self, node: Node) -> Collection[Node]:
+        return self._after[node]
+
+    def beside(self, node: Node) -> list[Node]:
+        return [*self._before[node], *self._after[node]]
+
+    def may_face_onward(self, node: Node) -> bool:
+        """Whether it leads to the other end of its own link, or to a router that hides that."""
+        mate = self._mate.get(node)
+        return any(n == mate or n in self.egress or self.is_stand_in(n) for n in self._after[node])
+
     def is_stand_in(self, node: Node) -> bool:
         return self.addresses[node].startswith(SILENT_LAN)
 

@@ -8,21 +8,20 @@ group, and a group is rebuilt from nothing whenever its evidence has grown by a 
 import hashlib
 import heapq
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping
-from itertools import accumulate
+from collections.abc import Iterable, Mapping
 
 from hopfleet.aliases.graph import SILENT_LAN, Graph, Mark, Node
 from hopfleet.aliases.groups import Group, Groups, Kin
-from hopfleet.aliases.lookalikes import HostSearch
 from hopfleet.aliases.signals import contradict
-from hopfleet.core.addresses import Address, is_identity
+from hopfleet.core.addresses import BLOCK_BYTES, Address, is_identity
 from hopfleet.core.job import Router
 
 WORK_PER_CALL = 400_000  # in the units of `Groups.work`: some 60 ms
-SEARCH_WORK_PER_CALL = 80_000
 REVIEW_GROWTH = 1.3
 FEW_MARKS = 4  # up to which an address may bring its group new marks without being doubted
 FEW_BEARERS = 4  # a mark's other bearers vote again only while it is this rare
+
+ALIKE_SHARE = 0.25  # of a piece's next addresses, that follow the rest of its router too
 
 # Votes between two addresses.
 TERMINAL = 1.5
@@ -65,10 +64,6 @@ class Identities:
         self._to_review = _Agenda()  # and of each that may be several routers
         self._contested: set[Node] = set()  # whose mark had several bearers before the votes
         self._touched: set[Node] = set()  # a member of each group that may have changed
-        self._hosts: dict[Address, Address] = {}
-        self._has_news = False  # since the last search for them began
-        self._search: HostSearch | None = None
-        self._steps: Iterator[int] = iter(())
         for router in inventory:
             first, *rest = (self._node(address) for address in router.addresses)
             self._kin[first].listed = self._groups.of[first].listed = first
@@ -80,7 +75,6 @@ class Identities:
         if gap and is_identity(far):
             far = SILENT_LAN + hashlib.blake2s(far, digest_size=8).digest()
         if pair := self._pair(near, far):
-            self._has_news = True
             for node, mark in self._graph.add_step(*pair):
                 self._confer(node, mark)
 
@@ -160,30 +154,65 @@ class Identities:
                 self._graph.set_shared(node, len(groups.bearers[node]) > 1)
         return self._publish()
 
-    def find_hosts(self, effort: float = 1.0) -> dict[Address, Address | None]:
-        """Changes in the larger identity that each may be a piece of.
+    def name_of(self, address: Address) -> Address:
+        node = self._graph.nodes.get(address)
+        return address if node is None else self._graph.addresses[self._representative[node]]
 
-        One call does a bounded part of a search. Its results come at once, when it ends.
-        """
-        if self._search is None:
-            if not self._has_news:
-                return {}
-            self._has_news = False
-            self._search = HostSearch(self._graph, list(self._representative), self._may_be_one)
-            self._steps = self._search.steps()
-        if any(work > effort * SEARCH_WORK_PER_CALL for work in accumulate(self._steps)):
-            return {}
-        addresses = self._graph.addresses
-        hosts = {addresses[piece]: addresses[host] for piece, host in self._search.hosts.items()}
-        before, self._hosts, self._search = self._hosts, hosts, None
-        return {a: hosts.get(a) for a in before | hosts if hosts.get(a) != before.get(a)}
+    def members(self, address: Address) -> list[Address]:
+        return [self._graph.addresses[node] for node in self._group(address).nodes()] or [address]
 
-    def _may_be_one(self, a: Node, b: Node) -> bool:
-        piece, host = self._groups.of[a], self._groups.of[b]
-        if piece.listed is not None or host.listed is not None or piece.is_unlike(host):
-            return False
-        # A shared counter soon claims all its addresses. A common source may not.
-        return not (piece.counter or (host.counter and piece.signals))
+    def is_listed(self, address: Address) -> bool:
+        return self._group(address).listed is not None
+
+    def has_aliases(self, address: Address) -> bool:
+        """Whether alias probes have tied most of its addresses, as they soon will any other."""
+        sizes = [len(kin.nodes) for kin in self._group(address).kins]
+        return 2 * max(sizes, default=0) > max(sum(sizes), 2)
+
+    def leads_on(self, address: Address) -> bool:
+        return any(map(self._graph.after, self._group(address).nodes()))
+
+    def are_apart(self, a: Address, b: Address) -> bool:
+        """Whether one flow has met both identities in a row, or alias probes tell them apart."""
+        one, other = self._group(a), self._group(b)
+        beside = (each for node in one.nodes() for each in self._graph.beside(node))
+        is_linked = any(self._groups.of[each] is other for each in beside)
+        return is_linked or contradict(one.signals, other.signals)
+
+    def are_close(self, a: Address, b: Address) -> bool:
+        """Whether the two identities, or their neighbours, have an address block in common."""
+        return not self._blocks(a).isdisjoint(self._blocks(b))
+
+    def forwarding_alike(self, address: Address) -> list[Address]:
+        """The identities that lead to many of its next addresses, as a router's ingresses do."""
+        graph, group = self._graph, self._group(address)
+        onward = {far for node in group.nodes() for far in graph.after(node)}
+        shared: Counter[Node] = Counter()
+        for far in onward:
+            if graph.is_stand_in(far) or not graph.subnet[far].may_be_lan:
+                shared.update({self._representative[near] for near in graph.before(far)})
+        alike = (node for node, n in shared.most_common() if n > ALIKE_SHARE * len(onward))
+        return [graph.addresses[node] for node in alike if self._groups.of[node] is not group]
+
+    def may_be_egresses(self, address: Address) -> bool:
+        nodes = self._group(address).nodes()
+        return 2 * sum(map(self._may_be_egress, nodes)) >= len(nodes) > 0
+
+    def _may_be_egress(self, node: Node) -> bool:
+        """An ingress follows one router, unless it is on a LAN."""
+        before = {self._groups.of[near] for near in self._graph.before(node)}
+        is_shared = len(before) > 1 and not self._graph.subnet[node].may_be_lan
+        return is_shared or self._graph.may_face_onward(node)
+
+    def _blocks(self, address: Address) -> set[bytes]:
+        graph, nodes = self._graph, self._group(address).nodes()
+        nodes += [each for node in nodes for each in graph.beside(node)]
+        blocks = {graph.addresses[node][:BLOCK_BYTES] for node in nodes}
+        return blocks - {SILENT_LAN[:BLOCK_BYTES]} | {address[:BLOCK_BYTES]}
+
+    def _group(self, address: Address) -> Group:
+        node = self._graph.nodes.get(address)
+        return Group() if node is None else self._groups.of[node]
 
     def _node(self, address: Address) -> Node:
         node = self._graph.nodes.get(address)
@@ -325,5 +354,4 @@ class Identities:
                     representatives[node] = chosen
                     changed[addresses[node]] = addresses[chosen]
         self._touched.clear()
-        self._has_news |= bool(changed)
         return changed

@@ -56,7 +56,7 @@ typedef struct {
 
 typedef struct {
     Timeline line;
-    double slot_s, allowance_s, theta, growth, copies, block_part;
+    double slot_s, allowance_s, theta, growth, copies;
     char limited, frail, is_placed, is_shadow; /* of a router, like all that follows */
     unsigned char nearest;                     /* the lowest hop limit that has expired there */
     PyObject *family, *block;

@@ -36,7 +36,6 @@ class Account:
     review_load: float  # likewise, for the sum of those two
     family: Account  # shared with all that may be the same router. Delete it for none.
     block: Account  # shared with the other newcomers of its address block. Likewise.
-    block_part: float  # of a slot, that a reply takes there
     frail: bool  # it has no room for surprises, so streams name it from its first reply on
     is_placed: bool  # the inventory says where it lies, and it has not answered elsewhere
     limited: bool  # it has `Clerk.gates`, and its answers go to `Clerk.watched`

@@ -73,7 +73,7 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
     for (int i = 0, routers = entries->count; i < routers; i++) {
         Entry *entry = &entries->at[i];
         Account *router = entry->account;
-        if (router->allowance_s > router->slot_s) unproven += entry->chance;
+        if (router->allowance_s) unproven += entry->chance;
         if (is_elsewhere(claim, entry) && !(entry->chance = entry->named)) continue;
         int flags = i ? claim->flags & ~(ALIAS | ECHO) : claim->flags; /* the target's is first */
         if ((router->limited || flags & (ALIAS | ECHO)) &&
@@ -81,7 +81,7 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
             return -1;
         if (flags & ALIAS && flags & ECHO) entry->chance = 0; /* it draws no error there */
         add_shared(entries, router->family, entry->chance);
-        add_shared(entries, router->block, entry->chance * router->block_part);
+        add_shared(entries, router->block, entry->chance);
     }
     if (o->joined) {
         Account *hop = (Account *)PyList_GET_ITEM(clerk->hops, claim->hop_limit);

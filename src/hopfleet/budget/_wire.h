@@ -26,7 +26,8 @@ typedef struct {
     float delay_s;
     short vantage;
     char is_answered, is_refused;
-} Answer;
+    unsigned char reply_hop_limit;
+} Answer; /* as `core.bookings.ANSWER` */
 
 static size_t size_of(const Wish *wish) {
     return sizeof *wish + wish->joined * sizeof(uint64_t) + wish->named * sizeof(Guess);
@@ -94,8 +95,9 @@ static PyObject *pack_answers(PyObject *module, PyObject *args) {
         return NULL;
     for (Py_ssize_t i = 0; packed && i < PyList_GET_SIZE(answers); i++) {
         Answer *answer = memset((Answer *)PyBytes_AS_STRING(packed) + i, 0, sizeof *answer);
-        if (!PyArg_ParseTuple(PyList_GET_ITEM(answers, i), "LOhb|f", &answer->id, &responder,
-                              &answer->vantage, &answer->is_refused, &answer->delay_s) ||
+        if (!PyArg_ParseTuple(PyList_GET_ITEM(answers, i), "LOhb|fb", &answer->id, &responder,
+                              &answer->vantage, &answer->is_refused, &answer->delay_s,
+                              &answer->reply_hop_limit) ||
             ((answer->is_answered = responder != Py_None) &&
              read_address(responder, &answer->responder)))
             Py_CLEAR(packed);

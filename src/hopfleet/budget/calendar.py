@@ -6,7 +6,6 @@ from hopfleet.budget._calendar import Account, Clerk, Client, Stream
 from hopfleet.budget.learner import Learner
 from hopfleet.budget.pace import BESIDE_PART, pace
 from hopfleet.budget.routers import LEAST_ROOM, Router, Routers
-from hopfleet.budget.turns import Turns
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import (
     ALIAS,
@@ -29,7 +28,6 @@ INTERFACES_PER_RATE, ALIAS_INTERFACES = 500, 200
 ALIAS_RATES = 1.6  # they are few at any one router, and cost it no token but for one
 # Of its rate: for each address that an unlisted router is known or thought to have, and in all.
 ECHO_PART, MOST_ECHO_PART = 0.06, 0.5
-REMEMBERED_PART = 0.5  # of the last round's replies
 
 # Where paths are few, all probes of a hop limit may meet one router that is never heard, or do so
 # after a change of route. So they start with this part of its slots for every so many interfaces.
@@ -52,7 +50,6 @@ class Calendar:
 
     def __init__(self, job: Job, epoch: int, now: float) -> None:
         self.routers = Routers(job, now)
-        self._turns = Turns(self.routers)
         self._epoch, self._is_open = epoch, False
         self._shards: dict[int, _Shard] = {}
         self._aliasing, self._paced_for = Account(), -1.0
@@ -73,12 +70,8 @@ class Calendar:
         self._pace_clerk(job)
 
     def remember(self, replies: Mapping[Address, int]) -> None:
-        """Take a head start from the last round. It is less, as a replay asks all of a router's
-        pieces at once."""
-        for address, count in replies.items():
-            self._router(address).remembered += REMEMBERED_PART * count
-        for router in dict.fromkeys(self._router(address) for address in replies):
-            self.routers.review(router)
+        """The last round's replies."""
+        self.routers.remember(replies)
         self._remembered = len(replies)
 
     def credit(self, replies: Mapping[Address, int]) -> None:
@@ -131,14 +124,10 @@ class Calendar:
         self._served_at = now
         for shard in self._shards.values():
             shard.gone |= now > shard.heard_at + SILENT_S
-        self.routers.age()
-        self._turns.renew(self.queues, now)
         self._clerk.serve(now)
 
     def _settle(self, shard: _Shard, booking: Booking, now: float) -> None:
         clerk = self._clerk
-        for a, b in booking.siblings:
-            self.routers.suspect(a, b)
         clerk.settle(shard, booking.answers, now)
         for address, vantage, refused in clerk.watched:
             self.learner.hear(self._router(address), vantage, refused)

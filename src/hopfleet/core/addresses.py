@@ -7,6 +7,7 @@ Address: TypeAlias = bytes
 
 # A /64 link has tiny or self-assigned interface ids. Any in between belong to a pool.
 POOL_HOSTS = range(16, 1 << 32)
+BLOCK_BYTES = 6  # an operator numbers its routers from a few /48s
 
 _IPV4_MAPPED = bytes(10) + b"\xff\xff"
 _UNSPECIFIED = bytes(16)

@@ -5,6 +5,7 @@ import zlib
 from typing import TypeAlias
 
 import msgspec
+import numpy as np
 
 from hopfleet.core.addresses import Address
 
@@ -32,8 +33,15 @@ Chances: TypeAlias = tuple[tuple[Address | None, float], ...]
 # the time that it takes to tell its agent, and its delay to the router
 Claim: TypeAlias = tuple[int, int, int, int, int, float, float, float, Pools, Chances]
 # a claim's id, who spent an error on its probe, its vantage, whether that was an Unreachable,
-# and half its round trip
-Answer: TypeAlias = tuple[int, Address | None, int, bool, float]
+# half its round trip, and the hop limit with which a Time Exceeded came back
+Answer: TypeAlias = tuple[int, Address | None, int, bool, float, int]
+ANSWER = np.dtype(  # the same, packed
+    [
+        *[("id", "i8"), ("responder", "V16"), ("delay_s", "f4"), ("vantage", "i2")],
+        *[("is_answered", "?"), ("is_refused", "?"), ("reply_hop_limit", "u1")],
+    ],
+    align=True,
+)
 # who should have answered a probe, its slot, its vantage, whether with an Unreachable, and whether
 # that is sure
 Miss: TypeAlias = tuple[Address, float, int, bool, bool]
@@ -59,9 +67,6 @@ class Booking(msgspec.Struct, array_like=True):
     claims: bytes = b""  # from `budget._calendar.pack`
     answers: bytes = b""  # from `pack_answers` there
     misses: list[Miss] = []
-    siblings: list[
-        tuple[Address, Address]
-    ] = []  # that answered probes of one vantage, prefix and hop
 
 
 class Slots(msgspec.Struct, array_like=True):

@@ -4,8 +4,7 @@ from collections.abc import Iterable
 from random import Random
 
 from hopfleet.aliases.resolver import Resolver
-from hopfleet.budget.routers import BLOCK_BYTES
-from hopfleet.core.addresses import Address
+from hopfleet.core.addresses import BLOCK_BYTES, Address
 from hopfleet.core.findings import Purpose
 from hopfleet.core.probes import Method, Result
 from hopfleet.planner.probing import Flow, Row

@@ -1,14 +1,16 @@
 """Draws identities from the keeper's evidence. A fleet runs it in a process of its own."""
 
-import math
 import zlib
 from collections.abc import Sequence
 from typing import NamedTuple, TypeAlias
 
 import numpy as np
+from numpy.typing import NDArray
 
+from hopfleet.aliases.hosts import Hosts
 from hopfleet.aliases.identities import Identities
 from hopfleet.core.addresses import Address
+from hopfleet.core.bookings import ANSWER, SHADOW
 from hopfleet.core.job import Job
 from hopfleet.core.restraints import exceeds
 from hopfleet.maps.arrays import packed
@@ -21,11 +23,12 @@ from hopfleet.shard.reports import News
 
 SMALL_IDENTITY = 4  # addresses; a larger one has links enough to show a false member
 
-_Earlier: TypeAlias = tuple[dict[Address, Address], dict[Address, Address | None]]  # and hosts
+Ties: TypeAlias = dict[Address, Address]  # to an identity, or to a host
 
 
 class Evidence(NamedTuple):
     news: list[News]
+    answers: bytes  # as in `Booking`
     is_whole: bool  # all that earlier keepers had has been handed over
     effort: float  # to spend on it
 
@@ -33,6 +36,7 @@ class Evidence(NamedTuple):
 class Verdict(NamedTuple):
     identities: dict[Address, Address]  # changes, like the hosts
     hosts: dict[Address, Address | None]
+    located: dict[Address, bool]  # identities that are no newcomers, and whether each is whole
     is_current: bool  # it has caught up with earlier keepers
 
 
@@ -41,31 +45,50 @@ class Identifier:
     early guess would then never be undone."""
 
     def __init__(
-        self, job: Job, last: Map | None, saved: dict[Address, Address], is_current: bool
+        self, job: Job, last: Map | None, saved: Ties, saved_hosts: Ties, is_current: bool
     ) -> None:
         self._identities, self._is_current = Identities(job.inventory), is_current and not saved
-        hosts: dict[Address, Address | None] = {}
+        hosts: Ties = {}
         if last:  # its identities are ties that this round's evidence can undo
             is_recorded = len(last.index.identities.identity)
-            identities, hosts = _recorded(last) if is_recorded else _weighed_anew(last, job)
+            identities, hosts = _recorded(last) if is_recorded else (_weighed_anew(last, job), {})
             if last.inventory != job.inventory:
                 identities = _without_gains(identities, job)
             self._identities.remember(identities)
         self.first = self._identities.settle() | _without_gains(_led_by_listed(saved, job), job)
-        self.first_hosts = {self.first.get(piece, piece): host for piece, host in hosts.items()}
+        hosts = {self.first.get(piece, piece): host for piece, host in hosts.items()} | saved_hosts
+        self.first_hosts = {piece: host for piece, host in hosts.items() if host != piece}
+        self._hosts = Hosts(self._identities, len(job.vantages), self.first_hosts, replies_in(last))
 
     def weigh(self, evidence: Evidence) -> Verdict:
         identities, effort = self._identities, evidence.effort
         for item in evidence.news:
             _weigh(identities, item.table, read_rows(item.rows))
+        self._hosts.hear(_from_routers(evidence.answers))
         if self._is_current:
-            return Verdict(identities.resolve(effort), identities.find_hosts(effort), True)
+            self._hosts.revisit((moved := identities.resolve(effort)).values())
+            return Verdict(moved, *self._hosts.locate(effort), True)
         if evidence.is_whole:
             identities.resolve(effort)
             if identities.settled:
                 identities.succeed(self.first)
                 self._is_current = True
-        return Verdict({}, {}, self._is_current)
+        return Verdict({}, {}, {}, self._is_current)
+
+
+def replies_in(last: Map | None) -> dict[Address, int]:
+    if last is None:
+        return {}
+    counts = last.index.addresses
+    replies = zip(packed(counts.address), counts.replies.tolist(), strict=True)
+    return {address: count for address, count in replies if count}
+
+
+def _from_routers(packed_answers: bytes) -> NDArray[np.void]:
+    answers = np.frombuffer(packed_answers, ANSWER)
+    is_shadow = answers["responder"].astype(f"V{len(SHADOW)}") == np.void(SHADOW)
+    heard: NDArray[np.void] = answers[answers["is_answered"] & ~is_shadow]
+    return heard
 
 
 def needs_new_identifier(old: Job, new: Job) -> bool:
@@ -95,13 +118,13 @@ def _without_gains(ties: dict[Address, Address], job: Job) -> dict[Address, Addr
     }
 
 
-def _recorded(last: Map) -> _Earlier:
+def _recorded(last: Map) -> tuple[Ties, Ties]:
     """A small identity may never meet evidence against it. So it takes its turn to be formed
     anew, and is only its pieces' host meanwhile."""
     table, addresses = last.index.identities, packed(last.index.addresses.address)
     own, sizes = np.arange(len(addresses)), np.bincount(table.identity)
     whole = np.flatnonzero((table.host != own) & (table.identity == own))
-    hosts: dict[Address, Address | None] = {addresses[n]: addresses[table.host[n]] for n in whole}
+    hosts = {addresses[n]: addresses[table.host[n]] for n in whole}
     identities = {}
     for piece in np.flatnonzero(table.identity != own).tolist():
         first = addresses[number := table.identity[piece]]
@@ -113,12 +136,12 @@ def _recorded(last: Map) -> _Earlier:
     return identities, hosts
 
 
-def _weighed_anew(last: Map, job: Job) -> _Earlier:
+def _weighed_anew(last: Map, job: Job) -> Ties:
     """For a round that saved no hosts. With a large one, no probe is booked for a minute."""
     earlier = Identities(job.inventory)
     for name in EVIDENCE:
         _weigh(earlier, name, to_rows(last.findings(name)))
-    return earlier.settle(), earlier.find_hosts(math.inf)
+    return earlier.settle()
 
 
 def _weigh(identities: Identities, table: str, rows: Sequence[Row]) -> None:

@@ -15,17 +15,16 @@ from hopfleet.core.bookings import Booking, Slots
 from hopfleet.core.findings import Findings, LimitRow, without_inherited_verdicts
 from hopfleet.core.job import Job
 from hopfleet.core.reports import RouterLoad
-from hopfleet.maps.arrays import packed
 from hopfleet.maps.limits import read_limits
 from hopfleet.maps.reader import Map
 from hopfleet.planner.survey import SHARED
-from hopfleet.shard.identifier import Evidence, Identifier, Verdict
+from hopfleet.shard.identifier import Evidence, Identifier, Verdict, replies_in
 from hopfleet.shard.load import Meter
-from hopfleet.shard.news import EVIDENCE, MOST_ROWS, TABLES, Feed, read_rows, write_news
+from hopfleet.shard.news import EVIDENCE, MOST_ROWS, TABLES, Feed, write_news
 from hopfleet.shard.notebook import gather, to_rows
 from hopfleet.shard.reports import Advice, Cursors, News, Report
 
-FOLLOWED = (*TABLES, "identities", "limits", "kept")  # the findings that it needs
+FOLLOWED = (*TABLES, "identities", "hosts", "limits", "kept")  # the findings that it needs
 
 # Identities get about a quarter of a core: steps of some 6 ms, or longer ones after a delay.
 RESOLVE_S = 0.025
@@ -49,11 +48,11 @@ class Keeper:
         self.calendar = Calendar(job, epoch, now)
         self._meter = Meter(self.calendar, now)
         self._evidence: list[News] = []
+        self._answers: list[bytes] = []
         self._handed_at = now
         self._moved: Feed[Address, Address] = Feed()
         self._heat: Feed[Address, float] = Feed()
         self._limits: list[LimitRow] = []
-        self._hosts: list[tuple[Address, Address]] = []
         self._news: list[tuple[int, News]] = []  # after the shard that saved each
         self._sightings: list[tuple[Address, int]] = []
         self._sighted: set[Address] = set()
@@ -65,20 +64,20 @@ class Keeper:
         self.busy = bool(self._unweighed)  # catching up
         routers = self.calendar.routers
         published: dict[Address, Address] = dict(to_rows(tables["identities"]))
-        self.identifier = Identifier(job, last, published, not self.busy)
+        hosts: dict[Address, Address] = dict(to_rows(tables["hosts"]))
+        self.identifier = Identifier(job, last, published, hosts, not self.busy)
         routers.identify(self.identifier.first)
         routers.moved |= {address: routers[address].router.identity for address in published}
         routers.host(self.identifier.first_hosts)
-        if last:
-            counts = last.index.addresses
-            replies = zip(packed(counts.address), counts.replies.tolist(), strict=True)
-            self.calendar.remember({address: count for address, count in replies if count})
+        self._hosts = list(self.identifier.first_hosts.items())
+        self.calendar.remember(replies_in(last))
         self.calendar.learner.restore(
             [*(read_limits(last.directory) if last else ()), *to_rows(tables["limits"])]
         )
         self._history = [(name, part) for name in SHARED for part in _parts(tables[name])]
 
     def book(self, booking: Booking, now: float, authority_until: float) -> Slots:
+        self._answers.append(booking.answers)
         return self.calendar.book(booking, now, authority_until)
 
     def exchange(self, report: Report, now: float) -> Advice:
@@ -121,17 +120,18 @@ class Keeper:
         is_whole = not self._unweighed
         if self._unweighed:
             name, part = self._unweighed.popleft()
-            for item in write_news({name: to_rows(part)}):
-                self._take_evidence(item)
+            self._evidence += write_news({name: to_rows(part)})
         steps, self._handed_at = max(round((now - self._handed_at) / RESOLVE_S), 1), now
         news, self._evidence = self._evidence, []
-        return Evidence(news, is_whole, min(steps * EFFORT, MOST_EFFORT))
+        answers, self._answers = b"".join(self._answers), []
+        return Evidence(news, answers, is_whole, min(steps * EFFORT, MOST_EFFORT))
 
     def adopt(self, verdict: Verdict, now: float) -> None:
         routers = self.calendar.routers
         routers.now, self.busy = now, not verdict.is_current
         routers.identify(verdict.identities)
         routers.host(verdict.hosts)
+        routers.admit(verdict.located)
         self._hosts += [(piece, host or piece) for piece, host in verdict.hosts.items()]
 
     def identities(self, now: float) -> list[RouterLoad]:
@@ -146,7 +146,7 @@ class Keeper:
             if item.table in SHARED and self._job.settings.shards > 1:
                 self._news.append((report.shard, item))
             if item.table in EVIDENCE:
-                self._take_evidence(item)
+                self._evidence.append(item)
         self._sightings += [
             each for each in report.sightings.items() if each[0] not in self._sighted
         ]
@@ -156,16 +156,6 @@ class Keeper:
             self.calendar.credit(report.replies)
         if report.traced:
             self._traced.add(report.shard)
-
-    def _take_evidence(self, item: News) -> None:
-        self._evidence.append(item)
-        table, rows = item.table, read_rows(item.rows)
-        for address, _, alias in rows if table == "aliases" else ():
-            if alias:  # a counter alone may be the interface's own
-                self.calendar.routers.signalling.update((address, alias))
-        for near, far, _, per_packet in rows if table == "links" else ():
-            if not per_packet:
-                self.calendar.routers.passed(near, far)
 
     def _news_for(self, shard: int, cursor: int) -> tuple[int, list[News]]:
         news: list[News] = []

@@ -1,11 +1,10 @@
-"""What results tell the calendar: who answered, and who may be one router."""
+"""What results tell the calendar: who answered, and from how far."""
 
 import heapq
 from collections import Counter
 
 from msgspec import structs
 
-from hopfleet.budget.routers import BLOCK_BYTES, NEW_REPLIES, YOUNG_REPLIES
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import ALIAS, COPY, LATE_S, NO_CLAIM
 from hopfleet.core.probes import ADDRESS_UNREACHABLE, Outcome, Result
@@ -15,7 +14,7 @@ from hopfleet.shard.discovery import Discovery
 from hopfleet.shard.gauges import Gauges
 from hopfleet.shard.misses import Misses
 from hopfleet.shard.outlook import SURE, Outlook
-from hopfleet.shard.requests import Request, bunch, spender
+from hopfleet.shard.requests import Request, spender
 
 LONGEST_S = 15.0  # that a silence waits for its flow to show the router before it
 MEMORY_S = 20.0
@@ -34,8 +33,6 @@ class Witness:
         self._unanswered: tuple[dict[int, Request], dict[int, Request]] = ({}, {})
         self._unnamed: Counter[tuple[Address, int]] = Counter()  # replies, by router and time
         self._answered_late: set[int] = set()
-        self._first_met: dict[int, Address] = {}  # by bunch, hop and way back
-        self._before: dict[Address, Address] = {}  # the first interface that led to each
 
     def tick(self, now: float) -> None:
         self._misses.tick(now)
@@ -51,7 +48,6 @@ class Witness:
             self._forget_at = now + MEMORY_S
             self._unanswered = ({}, self._unanswered[0])
             self._answered_late.intersection_update(each for _, each, _ in self._silent)
-            self._first_met.clear()
             self._unnamed.clear()
             self._misses.fade()
             self._gauges.fade()
@@ -66,7 +62,9 @@ class Witness:
             self._unanswered[0][result.id] = request
             heapq.heappush(self._silent, (request.slot + LATE_S, result.id, request))
             return
-        self._tell(request, router, result.outcome is Outcome.UNREACHABLE, result.rtt_ms)
+        is_hop = result.outcome is Outcome.TIME_EXCEEDED
+        back = result.rtt_ms, result.reply_hop_limit * is_hop
+        self._tell(request, router, result.outcome is Outcome.UNREACHABLE, *back)
         if result.outcome is Outcome.UNREACHABLE:
             self._outlook.take_refusal(flow, result)
             if result.code == ADDRESS_UNREACHABLE:
@@ -77,11 +75,8 @@ class Witness:
             self._discovery.take_passage(request)
         if router and not (request.footprint and request.footprint[0][0] == router):
             self._watch_for_overrun(router, request.slot)
-        if router and not request.flags & ALIAS:
-            self._relate(request, result, router)
-            if result.outcome is Outcome.TIME_EXCEEDED:
-                self._outlook.take_hop(flow, result)
-                self._take_neighbours(request, result, router)
+        if router and is_hop and not request.flags & ALIAS:
+            self._outlook.take_hop(flow, result)
 
     def take_late(self, vantage: int, result: Result) -> None:
         self._gauges.take_late(result)
@@ -98,11 +93,11 @@ class Witness:
         if request and router:
             self._tell(request, router, refused, result.rtt_ms)
         elif router:
-            self._booker.answers.append((NO_CLAIM, router, vantage, refused, 0.0))
+            self._booker.answers.append((NO_CLAIM, router, vantage, refused, 0.0, 0))
 
     def take_copy(self, vantage: int, result: Result) -> None:
         if router := spender(result, self._outlook.is_router(result.target)):
-            self._booker.answers.append((COPY, router, vantage, False, 0.0))
+            self._booker.answers.append((COPY, router, vantage, False, 0.0, 0))
 
     def _watch_for_overrun(self, router: Address, slot: float) -> None:
         """The calendar will hear of it only a round trip later."""
@@ -115,31 +110,6 @@ class Witness:
     def _take_failure(self, flow: Flow, result: Result) -> None:
         for _ in range(self._discovery.take_failure(flow, result, self._gauges.wait_s)):
             self.take_copy(flow.vantage, result)
-
-    def _relate(self, request: Request, result: Result, router: Address) -> None:
-        """Parallel links answer in each other's place, and by the same way back."""
-        place = bunch(request.flow) + (request.hop_limit << 8 | result.reply_hop_limit)
-        if not self._gauges.are_one(router, first := self._first_met.setdefault(place, router)):
-            self._booker.siblings.append((router, first))
-
-    def _take_neighbours(self, request: Request, result: Result, router: Address) -> None:
-        hop, flow = request.hop_limit, request.flow
-        for other in flow.results.get(hop - 1), flow.results.get(hop + 1):
-            if not (other and other.outcome is Outcome.TIME_EXCEEDED):
-                continue
-            if (address := self._outlook.spender(flow, other)) and address != router:
-                self._take_step(
-                    *((address, router) if other.hop_limit < hop else (router, address))
-                )
-
-    def _take_step(self, near: Address, far: Address) -> None:
-        """Interfaces that lead to one address are likely one router's. The proofs that would tie
-        them ask all of them at once, so the calendar must hear of it first."""
-        first, gauges = self._before.setdefault(far, near), self._gauges
-        # Two that are numbered from one block are likelier to be, and are suspected for longer.
-        young = YOUNG_REPLIES if near[:BLOCK_BYTES] == first[:BLOCK_BYTES] else NEW_REPLIES
-        if gauges.replies[near] <= young and not gauges.are_one(near, first):
-            self._booker.siblings.append((near, first))
 
     def _forget(self, result: Result) -> Request | None:
         """The request, if it went unanswered."""
@@ -156,8 +126,20 @@ class Witness:
         return True
 
     def _tell(
-        self, request: Request, router: Address | None, refused: bool, rtt_ms: float = 0.0
+        self,
+        request: Request,
+        router: Address | None,
+        refused: bool,
+        rtt_ms: float = 0.0,
+        reply_hop_limit: int = 0,
     ) -> None:
         self._outlook.count(request, router)
-        answer = request.claim, router, request.flow.vantage, refused, rtt_ms / 2000
+        answer = (
+            request.claim,
+            router,
+            request.flow.vantage,
+            refused,
+            rtt_ms / 2000,
+            reply_hop_limit,
+        )
         self._booker.answers.append(answer)

@@ -2,9 +2,13 @@
 
 from itertools import pairwise
 
-from hopfleet.aliases import identities as module
+import numpy as np
+
+from hopfleet.aliases.hosts import EXPLORED_REPLIES, Hosts
 from hopfleet.aliases.identities import Identities
+from hopfleet.budget._calendar import pack_answers
 from hopfleet.core.addresses import parse
+from hopfleet.core.bookings import ANSWER
 from hopfleet.core.findings import Signals
 from hopfleet.core.job import Budget, Router
 
@@ -18,7 +22,13 @@ class Sketch:
 
     def __init__(self, **listed):
         routers = [Router(name, tuple(found), Budget()) for name, found in listed.items()]
-        self.identities, self.known, self.hosts = Identities(routers), {}, {}
+        self.identities, self.known, self.hosts, self.located = Identities(routers), {}, {}, {}
+        self._search = Hosts(self.identities, 8, {}, {})
+
+    def hear(self, *addresses, vantages=range(3), hops=9, rtt_s=0.05, replies=20):
+        """Each vantage is a hop further away than the one before."""
+        turn = [(0, a, v, False, rtt_s / 2, 64 - hops - v) for v in vantages for a in addresses]
+        self._search.hear(np.frombuffer(pack_answers(turn * replies), ANSWER))
 
     def path(self, *addresses):
         for near, far in pairwise(addresses):
@@ -27,10 +37,18 @@ class Sketch:
     def booked(self, address):
         """The identities at which a probe for the address is booked."""
         self.known |= self.identities.settle()
-        for _ in range(50):
-            self.hosts |= self.identities.find_hosts()
-        identity = self.known.get(address, address)
-        return [each for each in (identity, self.hosts.get(identity)) if each]
+        for _ in range(2):  # the first of a wave finds the others only at its next look
+            self._search.revisit(self.located)
+            hosts, located = self._search.locate(1)
+            self.hosts |= hosts
+            self.located |= located
+        chain = [self.known.get(address, address)]
+        while (host := self.hosts.get(chain[-1])) and host not in chain:
+            chain.append(host)
+        return chain
+
+    def share(self, *addresses):
+        return bool(set.intersection(*(set(self.booked(each)) for each in addresses)))
 
 
 def bundles_before_a_two_faced_router():
@@ -44,6 +62,8 @@ def bundles_before_a_two_faced_router():
         for link in range(8):
             for face in faces:
                 sketch.path(far_ends[name][link - 1], end(name, link, 1), face)
+    for vantage, address in enumerate(hub):
+        sketch.hear(address, vantages=[vantage // 8])
     return sketch, hub
 
 
@@ -51,16 +71,7 @@ def test_the_pieces_of_a_hub_are_all_booked_at_one_identity():
     sketch, hub = bundles_before_a_two_faced_router()
     booked = [sketch.booked(address) for address in hub]
     assert len({identities[0] for identities in booked}) > 8
-    assert len({identities[-1] for identities in booked}) == 1
-
-
-def test_a_search_in_many_small_steps_finds_the_same(monkeypatch):
-    whole, hub = bundles_before_a_two_faced_router()
-    expected = [whole.booked(address) for address in hub]
-    monkeypatch.setattr(module, "SEARCH_WORK_PER_CALL", 200)
-    sketch, _ = bundles_before_a_two_faced_router()
-    assert sketch.identities.find_hosts() == {}
-    assert [sketch.booked(address) for address in hub] == expected
+    assert sketch.share(*hub)
 
 
 def two_ways_into_silence():
@@ -69,15 +80,8 @@ def two_ways_into_silence():
     for link, middle in enumerate([left, right]):
         sketch.path(before, middle)
         sketch.identities.add_step(middle, end("d", link, 1), gap=1)
+    sketch.hear(left, right)
     return sketch, left, right
-
-
-def test_a_host_is_dropped_once_each_leads_to_an_address_of_its_own():
-    sketch, left, right = two_ways_into_silence()
-    assert sketch.booked(right) == [right, left]
-    sketch.path(left, end("1", 0, 1))
-    sketch.path(right, end("2", 0, 1))
-    assert (sketch.booked(left), sketch.booked(right)) == ([left], [right])
 
 
 def test_pieces_share_a_host_if_most_of_their_ways_lead_past_one_silent_router():
@@ -86,32 +90,60 @@ def test_pieces_share_a_host_if_most_of_their_ways_lead_past_one_silent_router()
         sketch.path(end("b", 0, 1), piece, end("e", link, 1))
         for way_out in range(3):
             sketch.identities.add_step(piece, end("d", way_out, 1), gap=1)
-    assert len({sketch.booked(piece)[-1] for piece in pieces}) == 1
+    sketch.hear(*pieces, replies=EXPLORED_REPLIES)
+    assert sketch.share(*pieces)
 
 
 def test_routers_that_alias_probes_tell_apart_are_no_hosts():
     sketch, left, right = two_ways_into_silence()
+    assert sketch.share(left, right)
     sketch.identities.add_signals(left, Signals.COUNTER, None)
     sketch.identities.add_signals(right, Signals.RANDOM_IDS, None)
-    assert sketch.booked(right) == [right]
+    assert not sketch.share(left, right)
 
 
-def test_the_branches_of_a_diamond_are_no_pieces():
+def test_the_branches_of_a_diamond_are_no_pieces_once_they_are_explored():
     before, left, right = (end(name, 0, 1) for name in "abc")
     after = [end("d", 0, 1), end("e", 0, 1)]
     sketch = Sketch(after=after)
     sketch.path(before, left, after[0])
     sketch.path(before, right, after[1])
-    assert (sketch.booked(left), sketch.booked(right)) == ([left], [right])
+    sketch.hear(left, right, replies=3)
+    assert sketch.share(left, right)
+    sketch.hear(left, right)
+    assert not sketch.share(left, right)
 
 
-def test_a_router_that_answers_from_its_egress_is_booked_twice():
-    sketch, before = Sketch(), end("c", 0, 1)
-    for link in range(3):
-        sketch.path(before, end("a", link, 1), end("a", link, 2))
-    identity, host = sketch.booked(end("a", 0, 1))
-    assert identity == host
-    assert sketch.booked(before) == [before]
+def test_the_egresses_of_a_router_stay_together_however_well_they_are_explored():
+    sketch, egresses = Sketch(), [end(f"a{link}", 0, 1) for link in range(3)]
+    for link, egress in enumerate(egresses):
+        sketch.path(end(f"c{link}", 0, 1), egress, end(f"a{link}", 0, 2))
+    sketch.hear(*egresses, replies=EXPLORED_REPLIES)
+    assert sketch.share(*egresses) and not any(sketch.located.values())
+
+
+def test_routers_in_other_places_are_proved_whole():
+    sketch, routers = Sketch(), [end("a", link, 1) for link in range(3)]
+    places = {}, {"hops": 8}, {"rtt_s": 0.08}
+    for link, (router, place) in enumerate(zip(routers, places, strict=True)):
+        sketch.path(router, end("b", link, 1))
+        sketch.hear(router, vantages=range(5), **place)
+    assert [sketch.booked(router) for router in routers] == [[router] for router in routers]
+    assert all(sketch.located[router] for router in routers)
+
+
+def test_a_router_that_few_vantages_see_is_not_proved_whole():
+    sketch, router = Sketch(), end("a", 0, 1)
+    sketch.path(router, end("b", 0, 1))
+    sketch.hear(router, replies=EXPLORED_REPLIES)
+    assert sketch.booked(router) == [router] and sketch.located == {router: False}
+
+
+def test_pieces_that_forward_alike_may_reply_by_different_ways():
+    sketch, hub = bundles_before_a_two_faced_router()
+    for n, address in enumerate(hub):
+        sketch.hear(address, vantages=range(3, 8), hops=5 + n % 3, replies=EXPLORED_REPLIES)
+    assert sketch.share(*hub)
 
 
 def test_an_egress_that_is_merged_into_another_router_is_still_booked_at_its_own():
@@ -126,6 +158,6 @@ def test_an_egress_that_is_merged_into_another_router_is_still_booked_at_its_own
     for link in range(6):
         sketch.path(stray, end("d", link, 1))
         sketch.path(other, end("d", link, 1))
-    identity, host = sketch.booked(stray)
-    assert identity == sketch.booked(other)[0]
-    assert host == sketch.booked(end("a", 0, 1))[0] != identity
+    sketch.hear(stray, *(end("a", egress, 1) for egress in range(3)), replies=EXPLORED_REPLIES)
+    assert sketch.booked(stray)[0] == sketch.booked(other)[0] != sketch.booked(end("a", 0, 1))[0]
+    assert sketch.share(stray, end("a", 0, 1))
