@@ -148,6 +148,8 @@ class Recorder:
         def _(spawn, *args):
             task = spawn(*args)
             task.label, task.chain = self._label_here(), self._chain_here()
+            if task.work.__qualname__ == "Rechecks.read":  # a batch starts it, for the last results
+                task.chain = next((v for k, v in self.latest.items() if k.tasks is args[0]), None)
             return task
 
         @wrap(tasks.Tasks, "resolve")
@@ -210,7 +212,7 @@ class Recorder:
             for result in results:
                 if isinstance(request := prober._leased.get(result.id), Request):
                     self._chain, self._label = self._wait(prober, request, result), request.label
-                    is_aside = request.label in ("sample", "alias probes")
+                    is_aside = request.label in ("sample", "alias probes", "rechecks")
                     if request.flow.prefix < self.prefixes and request.chain and not is_aside:
                         self.latest[prober] = self._chain
                 deliver(prober, vantage, (result,))
