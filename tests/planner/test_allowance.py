@@ -57,15 +57,14 @@ def test_a_step_that_has_spent_its_probes_leaves_the_others_theirs():
 
 
 def test_a_search_loses_its_patience_where_flows_stray_to_a_router_without_room():
-    def strays(load_s):
+    def strays(load_s, heat=0.6):
         prober, tracer, tree = planted(lambda _: "a x c z", "a r c z", vantages=1)
-        tracer.effort.finds = 100  # which earns the most care
-        prober.heat = lambda at: 0.6 * (at == address("x"))
+        prober.heat = lambda at: heat * (at == address("x"))
         prober.load_s = lambda _: load_s
         prober.run(Search(tracer, tree).run())
         return replies_of(prober, "x")
 
-    assert strays(600) < strays(6) / 4
+    assert strays(600) < strays(6) / 2 < strays(6, heat=0) / 8
 
 
 def test_a_known_loop_gets_only_a_first_look_at_a_router_without_room():

@@ -66,6 +66,26 @@ def test_another_shards_proof_is_not_repeated():
     assert not bench.prober.rows
 
 
+def test_a_proof_takes_one_round_trip():
+    bench = Bench(lambda _: "a b")
+    assert bench.see(1, 2)
+    assert len({result.time for _, result in bench.prober.sent[2:]}) == 1
+
+
+def test_a_routers_repeats_count_for_its_links_in_and_out():
+    bench = Bench(lambda _: "a b c", heat=lambda at: float(at == address("b")))
+    assert bench.see(1, 2) and bench.see(2, 3)
+    assert bench.asked("b") == 2 + 5 + 1
+
+
+@pytest.mark.parametrize("is_alias", [False, True])
+def test_a_link_is_proved_by_one_way_into_its_router(is_alias):
+    bench = Bench(lambda flow: f"a{flow.number} b")
+    bench.proving.follow_aliases([(address("a1"), 0, address("a0") if is_alias else None)])
+    assert all(bench.see_at_once(1, 2, flows=2))
+    assert bench.proving.proven == pairs("a0 b 0", *["a1 b 0"] * (not is_alias))
+
+
 def test_the_hot_end_gives_a_fifth_of_the_repeats():
     bench = Bench(lambda _: "a b", heat=lambda at: float(at == address("a")))
     assert bench.see(1, 2)

@@ -4,12 +4,14 @@ from math import comb
 
 import pytest
 
-from hopfleet.planner import constants
-from hopfleet.planner.effort import Effort, flows_due, stopping_point
+from hopfleet.planner import constants, effort
+from hopfleet.planner.effort import Aim, flows_due, stopping_point
 from hopfleet.planner.graph import Graph
-from hopfleet.planner.search import Aim
+from hopfleet.planner.search import Search
 from hopfleet.planner.tree import Destination, Evidence, Tree
 from hopfleet.topology.rules import flows_needed
+from tests.planner.test_checks import links
+from tests.planner.test_rare_ways import draw, planted
 from tests.support.instant import address
 
 
@@ -28,14 +30,14 @@ def test_the_stopping_points_are_the_mdas_at_its_usual_confidence():
 @pytest.mark.parametrize("known", [1, 2, 3, 7, 15, 31])
 def test_a_stopping_point_keeps_the_chance_of_a_miss_and_wastes_no_flows(known):
     flows = stopping_point(known)
-    assert miss_chance(known + 1, flows) <= constants.MISS < miss_chance(known + 1, flows - 2)
+    assert miss_chance(known + 1, flows) <= effort.MISS < miss_chance(known + 1, flows - 2)
 
 
 def test_waves_widen_as_flows_go_astray_and_end_if_none_arrives():
     aim = Aim()
     waves = list(iter(lambda: aim.wave(3), 0))
-    assert waves[0] == 3 < waves[1] and max(waves) <= constants.WIDEST_WAVE
-    assert aim.is_hopeless
+    assert waves[0] == 3 < waves[1] and max(waves) <= effort.WIDEST_WAVE
+    assert sum(waves) == effort.HOPELESS
     assert Aim(sent=10, hits=10).wave(3) == 3
 
 
@@ -54,12 +56,16 @@ def stretch(networks=()):
     near, far = (graph.interface(address(name)) for name in "ab")
     tree = Tree(graph, Destination(0, constants.DOUBT, networks=set(networks)), 0, None)
     tree.add(link := graph.link(near, far, ()), Evidence.MEASURED)
-    effort = Effort(graph, shards=1)
-    return link, effort, lambda cost=1.0: effort.flows(tree, near.node, cost)
+
+    def flows(cost=1.0):
+        worth = effort.worth_for_links(tree, near.node, shards=1, is_new=False)
+        return effort.flows_worth([link.arc], worth * effort.CARE / cost)
+
+    return link, flows
 
 
 def test_twice_the_cost_is_worth_one_flow_less_and_the_hottest_router_gets_none():
-    link, _, flows = stretch()
+    link, flows = stretch()
     assert flows(2) == pytest.approx(flows() - 1)
     link.far.node.price = 1 + constants.HEAT_PRICE
     assert flows() < 1
@@ -67,15 +73,38 @@ def test_twice_the_cost_is_worth_one_flow_less_and_the_hottest_router_gets_none(
 
 def test_flows_toward_other_prefixes_spare_no_search_in_the_last_network():
     for networks in (), [address("a")[: constants.NETWORK_BYTES]]:
-        link, _, flows = stretch(networks=networks)
+        link, flows = stretch(networks=networks)
         before = flows()
         link.cross(1000)
         assert flows() == before if networks else flows() < 1
 
 
-def test_searches_get_more_flows_where_they_keep_finding_links():
-    _, effort, flows = stretch()
-    usual, effort.tries = flows(), 5_000
-    assert flows() == usual
-    effort.finds = 100
-    assert flows() > usual + 2
+@pytest.mark.parametrize("prefixes", [0, 1_000])
+def test_a_stretch_that_another_tree_has_searched_is_searched_again_for_many_prefixes(prefixes):
+    prober, tracer, tree = planted(lambda flow: f"a {'bx'[draw(flow, 2)]} c z", "a b c z")
+    links(tracer.graph, "a x c")
+    search = Search(tracer, tree, prefixes)
+    tracer.searched.update(key for arc in tree.fresh for key in search._keys(arc))
+    prober.run(search.run())
+    assert (tracer.graph.interface(address("x")).node in tree.next) == bool(prefixes)
+    assert bool(prober.sent) == bool(prefixes)
+
+
+def test_a_search_is_as_careful_on_a_map_of_any_size():
+    def probes(interfaces):
+        prober, tracer, tree = planted(lambda _: "a b c z", "a b c z")
+        for number in range(interfaces):
+            tracer.graph.interface(address(f"r{number}"))
+        prober.run(Search(tracer, tree).run())
+        return len(prober.sent)
+
+    assert probes(0) == probes(20_000)
+
+
+def test_flows_across_a_silence_count_without_a_reply_from_the_hot_router_before_it():
+    prober, tracer, tree = planted(lambda _: "a * c z", "a * c z", vantages=1)
+    prober.heat = lambda at: 0.4 * (at == address("a"))
+    prober.load_s = lambda _: 1
+    tracer.graph.interface(address("a")).node.price = 6
+    prober.run(Search(tracer, tree).run())
+    assert sum(result.responder == address("c") for _, result in prober.sent) < 20

@@ -9,7 +9,6 @@ from hopfleet.core.job import Settings
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fragments, Source
 from tests.maps.test_branches import infer, measure
-from tests.support.known import known_issue
 from tests.support.maps import Sketch, path_of
 from tests.support.scripted import Round, Script
 
@@ -70,19 +69,6 @@ def recall_at_egresses(out, seed):
     return Round(network, network.job(), out, drawing.names, seed=seed).score.links.recall.share
 
 
-@pytest.fixture(scope="module")
-def recalls(tmp_path_factory):
-    return [recall_at_egresses(tmp_path_factory.mktemp("map"), seed) for seed in range(12)]
-
-
-def test_ways_in_are_paired_with_egresses_that_pass_for_parallel_links(recalls):
-    assert np.mean(recalls) > 0.8
-
-
-def test_an_egress_is_seldom_missed(recalls):
-    assert sum(recall < 1 for recall in recalls) <= 1
-
-
-@known_issue("a router with many egresses")
-def test_every_way_in_is_paired_with_every_egress(recalls):
-    assert min(recalls) == 1
+@pytest.mark.parametrize("seed", range(12))
+def test_every_way_in_is_paired_with_every_egress(tmp_path, seed):
+    assert recall_at_egresses(tmp_path, seed) == 1

@@ -111,23 +111,8 @@ STRAGGLERS = 0.1  # of a tree's walks, which membership and grafting do not wait
 
 # Searches
 
-MISS = 0.03  # the chance of missing one of a bundle's links
-STRETCH = 4  # routers; few diamonds are longer
-# Flows beside one idle link. A new arc has an unseen branch beside it ten times as often.
-STRETCH_FLOWS, NEW_ARC_FLOWS = 5, 8
-# Other flows keep crossing a hot router's links, so its price, to this power, cuts the flows that
-# are sent for an arc, down to LEAST_EFFORT.
-ARC_THRIFT, LEAST_EFFORT = 0.25, 0.55
-FORK_FLOWS = 3  # more where other trees have had a branch, which paths should list here too
-FAMILIAR = 4  # times the flows that an arc needs, at which a new stretch gets two flows less
-LARGE_MAP, SMALLEST_MAP = 12_000, 10  # interfaces; with a tenth as many, one bundle is 1% of them
-USUAL_FINDS, FIRST_SEARCHES = 0.003, 500  # of stretches hide a link; so many searches would tell
-RICHNESS, MOST_CARE = 5, 64  # twice those finds mean thrice the misses, which takes all the care
-ZEAL = 1.3  # flows for each doubling of the care, since one missed branch hides several links
-SERVED_S = 3.0  # that a search waits for the flows of the router before; longer delays small rounds
 PASSING = 0.6  # of flows that are aimed at a router in mid-path
-HOPELESS = 24  # flows for each that passes a router, beyond which another tree must find it
-WIDEST_WAVE, MOST_WAVES = 64, 16  # flows at a router at once, and turns; for 16 links of a rare one
+MOST_WAVES = 10  # of flows at one router; for 16 links of a rare one
 MOST_NEXT_HOPS = 128  # of a router toward one prefix; few balance over even half as many
 STEPS_BACK = 5  # from a reply off the tree; few branches are longer
 IDENTITY_S = 1.5  # until the keeper has judged a new link

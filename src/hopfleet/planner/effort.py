@@ -1,65 +1,87 @@
-"""How many flows a search deserves."""
+"""How many flows a search deserves, and how many it may send to get those."""
 
 import math
+from dataclasses import dataclass
 from functools import cache
 
 from hopfleet.planner import constants
-from hopfleet.planner.graph import Arc, Graph, Node
+from hopfleet.planner.graph import Arc, Node
 from hopfleet.planner.tree import Tree
 from hopfleet.topology.rules import flows_needed
+
+MISS = 0.03  # the chance of missing one of a bundle's links
+# Other flows keep crossing a hot router's links, so its price, to this power, cuts the flows that
+# are sent for an arc, down to LEAST_EFFORT.
+ARC_THRIFT, LEAST_EFFORT = 0.25, 0.55
+
+# What looking for a branch is worth, in replies of an idle router. It is likelier beside a new arc,
+# and where other trees have had one.
+STRETCH_WORTH, LIKELIER = 64, 8
+FAMILIAR = 2  # times the flows that an arc needs, at which a new stretch is worth a quarter
+PATH_WORTH = 1  # for each prefix whose paths would all list the branch
+CARE = 10  # times the worth and the patience, while the routers have replies to spare
+
+HOPELESS = 24  # flows for each that passes a router, beyond which another tree must find it
+GROWTH, WIDEST_WAVE = 2, 1_024
 
 
 @cache
 def stopping_point(known: int) -> int:
     """The flows after which one more of equally likely links would have shown."""
-    return flows_needed(max(known, 1), constants.MISS)
+    return flows_needed(max(known, 1), MISS)
 
 
 def flows_due(bundle: list[Arc]) -> float:
     """The flows that it deserves. Past a silent router there are only branches to find."""
     price = bundle[0].far.price
-    effort = (
-        1 / price
-        if bundle[0].between
-        else max(math.pow(price, -constants.ARC_THRIFT), constants.LEAST_EFFORT)
-    )
-    links = sum([len(arc.interfaces) for arc in bundle])
-    return effort * stopping_point(links)
+    effort = 1 / price if bundle[0].between else max(math.pow(price, -ARC_THRIFT), LEAST_EFFORT)
+    return effort * stopping_point(width(bundle))
 
 
-class Effort:
+def width(arcs: list[Arc]) -> int:
+    return sum([len(arc.interfaces) for arc in arcs])
+
+
+def worth_for_links(tree: Tree, node: Node, shards: int, *, is_new: bool) -> float:
+    """Of a router that begins a stretch that no tree has had, or even a new arc."""
+    arcs, familiarity = tree.next[node], 0.0
+    if not tree.is_particular(node):
+        crossings = min([arc.flows for arc in arcs]) * math.sqrt(shards)
+        familiarity = crossings / (FAMILIAR * stopping_point(width(arcs)))
+    is_likely = is_new or any(arc.twins for arc in arcs)
+    return STRETCH_WORTH * (LIKELIER if is_likely else 1) / (1 + familiarity) ** 2
+
+
+def worth_for_paths(arc: Arc) -> float:
+    """For each prefix. Links are nearly all known, so a branch is one of the router's others."""
+    return PATH_WORTH * (LIKELIER if arc.twins else len(arc.near.arcs) > 1)
+
+
+def flows_worth(arcs: list[Arc], worth: float) -> float:
     """Each flow halves the chance that a branch beside a single link is still unseen. So twice
-    the odds of a branch, twice its worth or half the price are all worth one more flow."""
+    the worth, or half the price, is one more flow."""
+    price = max(max([arc.far.price for arc in arcs]) ** 2, arcs[0].near.price)
+    if worth < 2 * price:
+        return 0
+    # A branch beside a bundle is often a bundle too, and so draws more than one link's share.
+    routers = len({arc.links[0].far.identity for arc in arcs})
+    return math.log2(worth / price) / math.log2(1 + 1 / math.sqrt(width(arcs) * routers))
 
-    def __init__(self, graph: Graph, shards: int) -> None:
-        self.tries = 0  # searches along known links
-        self.finds = 0  # those that turned up another
-        self._graph, self._shards = graph, shards
 
-    @property
-    def care(self) -> float:
-        """What a link is worth, against one of a large and sparse map. On a small map luck does
-        not even out, and where searches keep finding links, many more are hidden."""
-        smallness = constants.LARGE_MAP / (len(self._graph.interfaces) + 1)
-        usual = constants.USUAL_FINDS * (self.tries + constants.FIRST_SEARCHES)
-        finds = self.finds + constants.USUAL_FINDS * constants.FIRST_SEARCHES
-        richness = math.pow(finds / usual, constants.RICHNESS)
-        return max(min(smallness, constants.SMALLEST_MAP), min(richness, constants.MOST_CARE), 1)
+@dataclass(slots=True, eq=False)
+class Aim:
+    """Flows that are sent to pass one router. Balancers before it lead some astray."""
 
-    def flows(
-        self, tree: Tree, node: Node, cost: float = 1.0, *, is_new: bool = False, care: float = 0
-    ) -> float:
-        """For a router that begins a new stretch, or even a new arc. `cost` is what a flow that
-        passes it takes, with those that go astray."""
-        arcs = tree.next[node]
-        width = sum([len(arc.interfaces) for arc in arcs])
-        cost *= max(max([arc.far.price for arc in arcs]) ** 2, node.price)
-        if not tree.is_particular(node):
-            crossings = min([arc.flows for arc in arcs]) * math.sqrt(self._shards)
-            cost *= (1 + crossings / (constants.FAMILIAR * stopping_point(width))) ** 2
-        flows = constants.ZEAL * math.log2(care or self.care) - math.log2(cost)
-        flows += constants.NEW_ARC_FLOWS if is_new else constants.STRETCH_FLOWS
-        flows += constants.FORK_FLOWS * any(arc.twins for arc in arcs) * (not is_new)
-        # A branch beside a bundle is often a bundle too, and so draws more than one link's share.
-        routers = len({arc.links[0].far.identity for arc in arcs})
-        return flows / math.log2(1 + 1 / math.sqrt(width * routers))
+    sent: int = 0
+    hits: int = 0
+    promise: float = 1  # links that may still be found, and no fewer than have been
+    waste: float = 0.0  # what the others paid for heat
+
+    def wave(self, lacking: float) -> int:
+        """How many to send now. The first ones are few, and show what the others will cost."""
+        left = HOPELESS * (self.hits + self.promise) - self.sent - self.waste
+        affordable = left / (1 + self.waste / (self.sent + 1))
+        widest = min(constants.AIMED_TRIES + GROWTH * self.sent, WIDEST_WAVE, affordable)
+        flows = max(math.ceil(min(lacking * (self.sent + 1) / (self.hits + 1), widest)), 0)
+        self.sent += flows
+        return flows

@@ -10,10 +10,9 @@ from contextlib import suppress
 from itertools import cycle, islice
 
 from hopfleet.planner import constants
-from hopfleet.planner.effort import stopping_point
+from hopfleet.planner.effort import Aim, stopping_point
 from hopfleet.planner.graph import Interface
 from hopfleet.planner.probing import Flow, Unsent
-from hopfleet.planner.search import Aim
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Tree
 

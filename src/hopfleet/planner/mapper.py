@@ -84,6 +84,8 @@ class Mapper:
             for near, far, gap, is_doubted in rows:
                 if not is_doubted and tracer.twofold.addresses.isdisjoint((near, far)):
                     graph.link(graph.interface(near), graph.interface(far), (None,) * gap)
+        elif table == "aliases":
+            tracer.proving.follow_aliases(rows)
         elif table == "crossed":
             tracer.counts.follow(rows)
         elif table == "claimed":

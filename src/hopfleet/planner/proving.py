@@ -128,6 +128,7 @@ class Proving:
         self.unsteady: set[int] = set()  # vantages that have seen an end waver
         self.loss = Loss()  # of the repeats that proved links
         self._prober, self._interfaces = prober, interfaces
+        self._routers: dict[Address, Address] = {}  # by confirmed aliases
         self._ends = OrderedDict[tuple[object, ...], _End]()  # by flow, hop and address
         self._into: dict[Address, dict[Pair, None]] = {}  # proven or tried, by far end
         self._wavering_from: set[tuple[int, Address]] = set()  # with the vantage that saw it
@@ -203,6 +204,11 @@ class Proving:
         for near, far, gap, per_packet in rows:
             (self._add_doubted if per_packet else self._add_proven)((near, far, gap))
 
+    def follow_aliases(self, rows: Sequence[Row]) -> None:
+        for address, _, alias in rows:
+            if alias:
+                self._routers[address] = self._routers.setdefault(alias, alias)
+
     def inherit(self, earlier: "Proving") -> None:
         """From before an outage or route change, which may have caused its silences and doubts."""
         self.wavering |= earlier.wavering
@@ -220,12 +226,22 @@ class Proving:
         """The same link, by other ways into its near router. Those that only seem parallel get a
         few pairs of their own, which tie them together."""
         address, far, gap = pair
-        if not (near := self._interfaces.get(address)) or self._is_suspect(pair):
-            return []
-        if near.node.is_tentative and len(self.links.fars.get(address, ())) < constants.PAIRINGS:
-            return []
-        others = ((k, self._interfaces.get(k[0])) for k in self._into.get(far, ()) if k[2] == gap)
-        return [twin for twin, other in others if other and other.node is near.node]
+        near, routers = self._interfaces.get(address), self._routers
+        if (
+            near
+            and near.node.is_tentative
+            and len(self.links.fars.get(address, ())) < constants.PAIRINGS
+        ):
+            near = None
+
+        def is_alias(other: Address) -> bool:
+            at = self._interfaces.get(other)
+            return routers.get(other, other) == routers.get(address) or bool(
+                near and at and at.node is near.node
+            )
+
+        pairs = () if self._is_suspect(pair) else self._into.get(far, ())
+        return [twin for twin in pairs if twin[2] == gap and is_alias(twin[0])]
 
     def _is_worth_trying(self, pair: Pair, flow: Flow, near_hop: int) -> bool:
         """A true link may first be seen from behind a per-packet balancer, so other vantages get
@@ -374,13 +390,14 @@ class Proving:
         self, pair: Pair, sighting: _Sighting, results: dict[int, Result], tainted: bool
     ) -> bool:
         """One wave, unless the pair is suspect or replies are lost."""
-        flow, heat = sighting.flow, self._prober.heat
+        flow = sighting.flow
         near = self._end(flow, sighting.near_hop, pair[0])
         far = self._end(flow, sighting.near_hop + pair[2] + 1, pair[1])
         for wave in range(WAVES):
             is_suspect = tainted or self._is_suspect(pair)
-            willing, spared = sorted((near, far), key=lambda k: (k.unanswered > 0, heat(k.address)))
-            is_hot = heat(spared.address) > max(constants.SPARED_HEAT, 2 * heat(willing.address))
+            heat = {near: self._heat_before(far.address), far: self._prober.heat(far.address)}
+            willing, spared = sorted(heat, key=lambda end: (end.unanswered > 0, heat[end]))
+            is_hot = heat[spared] > max(constants.SPARED_HEAT, 2 * heat[willing])
             is_spared = (is_hot or spared.unanswered) and not willing.unanswered
             share, needed = SPARED_SHARE if is_spared else SHARE, rules.weight_needed(is_suspect)
             repeats = _repeats(spared.prospect, willing.prospect, share, needed)
@@ -415,6 +432,10 @@ class Proving:
         for end in near, far:  # a later try starts afresh
             self._ends.pop(_place(flow, end.hop, end.address), None)
         return False
+
+    def _heat_before(self, far: Address) -> float:
+        """A hub's addresses each look cool, until they are known to be one router."""
+        return sum({self._prober.heat(near) for near, _, _ in self._into[far]})
 
     def _end(self, flow: Flow, hop: int, address: Address) -> _End:
         """A flow's repeats at a router count for its links in and out."""

@@ -133,7 +133,7 @@ class Route:
         await self._explore(tail, prefixes)
         await self.own.written  # its search may have moved the doors
         await graft(self._tracer, tail, border)
-        await Search(self._tracer, tail).enter(self._entrances)
+        await Search(self._tracer, tail, prefixes).enter(self._entrances)
         if not tail.loops:  # the later grafts have inferred steps too
             await check_steps(self._tracer, tail, prefixes)
         self._spines.write_tail(tail, self.tree, self._shown)
@@ -143,11 +143,11 @@ class Route:
     async def _explore(self, tree: Tree, prefixes: int) -> None:
         tasks = self._tracer.tasks
         checks = None if tree.loops else tasks.spawn(check_steps(self._tracer, tree, prefixes))
-        await Search(self._tracer, tree).run()
+        await Search(self._tracer, tree, prefixes).run()
         if not tree.base:
             await self.comparison.close()
             if tree.fresh:
-                await Search(self._tracer, tree).run()
+                await Search(self._tracer, tree, prefixes).run()
         if checks:
             await checks
         if not tree.loops:

@@ -1,7 +1,6 @@
 """The MDA's search for further next hops, done once in the fleet for each stretch of routers."""
 
 import math
-from collections import defaultdict
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import permutations
@@ -10,8 +9,8 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import NAMELESS
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Group
-from hopfleet.planner import constants
-from hopfleet.planner.effort import flows_due, stopping_point
+from hopfleet.planner import constants, effort
+from hopfleet.planner.effort import Aim, flows_due, stopping_point, width
 from hopfleet.planner.graph import THE_TARGET, Arc, Interface, Node, key_of
 from hopfleet.planner.probing import Flow, Unsent
 from hopfleet.planner.proving import router_of
@@ -20,37 +19,19 @@ from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Place, Tree
 from hopfleet.topology.rules import flows_needed
 
-
-@dataclass(slots=True, eq=False)
-class Aim:
-    """Flows that are sent to pass one router. Balancers before it lead some astray."""
-
-    sent: int = 0
-    hits: int = 0
-    promise: float = 1  # links that may still be found, and no fewer than have been
-    waste: float = 0.0  # what the others paid for heat
-
-    @property
-    def is_hopeless(self) -> bool:
-        return self.sent + self.waste > constants.HOPELESS * (self.hits + self.promise)
-
-    def wave(self, lacking: float) -> int:
-        """How many to send now."""
-        if lacking <= 0 or self.is_hopeless:
-            return 0
-        widest = min(constants.AIMED_TRIES + self.sent, constants.WIDEST_WAVE)
-        flows = min(math.ceil(lacking * (self.sent + 1) / (self.hits + 1)), widest)
-        self.sent += flows
-        return flows
+STRETCH = 4  # routers; few diamonds are longer
+SERVED_S = 3.0  # that a search waits for the flows of the router before
 
 
 @dataclass(slots=True, eq=False)
 class _Tally(Aim):
     at: Interface = field(kw_only=True)
     claimed: list[int] = field(default_factory=list)
+    resting: list[tuple[Flow, int]] = field(default_factory=list)  # last heard here, at that hop
+    path_worth: float = 0.0
     has_new_arc: bool = False
     is_running: bool = False
-    is_allowed: bool = True  # the routers that its flows meet have replies to spare
+    care: float = 1
     missed: int = 0  # of those that were sent
     passed: int = 0  # flows, whatever they were sent for
     pending: int = 0
@@ -65,15 +46,13 @@ def _leads_to(near: Node, far: Interface) -> bool:
 
 
 class Search:
-    """A router gets flows for two reasons. An arc needs enough to show all its parallel links,
-    counted over all trees. And where the routers that follow make a stretch that no tree has had,
-    the router may balance in a new way: that is worth a few flows, and fewer if they are dear."""
+    """A router gets flows for three reasons. An arc needs enough to show all its parallel links,
+    counted over all trees. Where the routers that follow make a stretch that no tree has had, the
+    router may balance in a new way. And the more paths pass it, the more a missed branch costs."""
 
-    def __init__(self, tracer: Tracer, tree: Tree) -> None:
-        self._tracer, self._tree = tracer, tree
+    def __init__(self, tracer: Tracer, tree: Tree, prefixes: int = 0) -> None:
+        self._tracer, self._tree, self._prefixes = tracer, tree, prefixes
         self._tallies: dict[Node, _Tally] = {}
-        # Flows that were last heard at a router, with that hop.
-        self._resting: defaultdict[Node, list[tuple[Flow, int]]] = defaultdict(list)
         self._judged: set[Arc] = set()
         self._endless = tree.destination.endless
         self._revisions = tree.revisions
@@ -81,7 +60,8 @@ class Search:
 
     async def run(self) -> None:
         tracer, tree = self._tracer, self._tree
-        await tracer.prober.sleep(constants.IDENTITY_S)
+        if any(arc.flows == 1 for arc in tree.fresh):
+            await tracer.prober.sleep(constants.IDENTITY_S)
         for _ in range(constants.TRIES):
             self._enrol()
             await self._group.finish()
@@ -119,10 +99,10 @@ class Search:
     async def _serve(self, tally: _Tally, is_served: bool) -> None:
         """Flows that pass a router go on to serve those after it, so those wait a little."""
         tracer = self._tracer
-        until = tracer.prober.now + constants.SERVED_S * is_served
+        until = tracer.prober.now + SERVED_S * is_served
         while tracer.prober.now < until and self._expects_flows(tally):
             await tracer.prober.sleep(constants.REPRICE_S)
-        for wave in range(2 * constants.MOST_WAVES):
+        for wave in range(constants.MOST_WAVES):
             await self._resume(tally)
             # Each wave that finds a link across a silence waits for its proof, so cheap ones grow.
             arcs = self._tree.next.get(tally.at.node, ())
@@ -134,12 +114,15 @@ class Search:
                 if place := tracer.draw_place(self._tree, tally.at.node, asked * tally.has_new_arc):
                     asked |= 1 << place[0]
                     places.append(place)
+            if not places:
+                break
             await tracer.tasks.gather(self._send(tally, place) for place in places)
             self._enrol()
         self._enrol()
         tally.is_running = False
         # A successor's tree has one flow's way, so it must search a fork again to reach the rest.
-        if self._lacks(tally) <= 0 and len(self._tree.next.get(tally.at.node, ())) == 1:
+        is_plain = len(self._tree.next.get(tally.at.node, ())) == 1
+        if tally.claimed and is_plain and self._lacks(tally) <= 0:
             tracer.finish_searches(self._done(tally))
 
     def _expects_flows(self, tally: _Tally) -> bool:
@@ -148,7 +131,7 @@ class Search:
 
     async def _resume(self, tally: _Tally) -> None:
         """Flows that have been followed up to a router cannot miss it."""
-        while (resting := self._resting.get(tally.at.node)) and (lacks := self._lacks(tally)) > 0:
+        while (resting := tally.resting) and (lacks := self._lacks(tally)) > 0:
             flows = [resting.pop() for _ in range(min(math.ceil(lacks), len(resting)))]
             await self._tracer.tasks.gather(self._follow(tally, *each) for each in flows)
 
@@ -165,19 +148,14 @@ class Search:
 
     def _tally(self, at: Interface) -> _Tally:
         fars = (arc.links[0].far.address for arc in self._tree.next.get(at.node, ()))
-        tally = _Tally(at=at, is_allowed=all(map(self._tracer.may_search, fars)))
-        tally.promise = self._care(tally)
-        return tally
-
-    def _care(self, tally: _Tally) -> float:
-        """The usual search is owed, and further care is optional."""
-        return self._tracer.effort.care if tally.is_allowed else 1.0
+        care = effort.CARE if all(map(self._tracer.may_search, fars)) else 1
+        return _Tally(at=at, care=care, promise=min(care, 2))
 
     def _keys(self, arc: Arc) -> tuple[int, int]:
         """Of the arc with its present links, and of the stretch that it begins."""
         stretch = [arc.near.key, arc.far.key]
         own = hash((*stretch, arc.length, len(arc.interfaces)))
-        for _ in range(constants.STRETCH - 2):
+        for _ in range(STRETCH - 2):
             if arcs := self._tree.next.get(arc.far):
                 arc = arcs[0]
                 stretch.append(arc.far.key)
@@ -194,7 +172,8 @@ class Search:
             for node in [node for node, tally in tallies.items() if tally.at.node is not node]:
                 tally = tallies.pop(node)
                 tallies.setdefault(tally.at.node, tally)
-        effort = self._tracer.effort
+        passing: dict[Node, int] = {}
+        each = self._prefixes / len(self._tracer.graph.vantages)
         wanted: dict[Node, None] = {}
         claimed: list[int] = []
         for arc in fresh:
@@ -206,15 +185,15 @@ class Search:
                 continue
             own, stretch = self._keys(arc)
             is_new = own not in searched and arc.flows < stopping_point(len(arc.interfaces))
-            if is_new or (stretch not in searched and self._flows(node, effort.care) >= 1):
-                if node not in tallies:
-                    tallies[node] = self._tally(arc.links[0].near)
-                    effort.tries += not is_new
-                elif is_new and not tallies[node].has_new_arc and len(tree.next[node]) > 1:
-                    effort.finds += arc.flows <= tallies[node].passed
-                tallies[node].has_new_arc |= is_new
-                keys = [key for key in (own, stretch) if key not in searched]
-                tallies[node].claimed += keys
+            worth = effort.worth_for_paths(arc) * each
+            worth = worth and worth * tree.passing(node, passing).bit_count()
+            is_first = is_new or (stretch not in searched and self._flows(node, effort.CARE) >= 1)
+            if is_first or effort.flows_worth([arc], worth):
+                tally = tallies[node] = tallies.get(node) or self._tally(arc.links[0].near)
+                tally.has_new_arc |= is_new
+                tally.path_worth = max(tally.path_worth, worth)
+                keys = [key for key in (own, stretch) if is_first and key not in searched]
+                tally.claimed += keys
                 claimed += keys
                 searched.update(keys)
                 wanted[node] = None
@@ -243,7 +222,7 @@ class Search:
                     beside.setdefault(arc.far, {}).update({each.far: None for each in bundle})
         for bundles in egresses.values():
             ways_out = {far: None for arcs in bundles for k in arcs for far in beside[k.far]}
-            self._look_for(bundles[0][0], [far.interfaces[0] for far in ways_out])
+            self._look_for(bundles[0][0], [each for far in ways_out for each in far.interfaces])
         # Egresses that all lead to one address make one node, and look like parallel links.
         for far in dict.fromkeys(arc.far for arcs in tree.next.values() for arc in arcs):
             is_funnel = far.is_tentative and len(far.interfaces) > constants.PAIRINGS
@@ -276,7 +255,7 @@ class Search:
         unpaired = [far for far in fars if not _leads_to(near, far)]
         name = near.own_key, len(near.interfaces)  # a node that was parted is searched anew
         if keys := [key for k in unpaired if (key := tracer.claim(key_of(k.address), *name))]:
-            tally = self._tallies.setdefault(near, _Tally(at=arc.links[0].near))
+            tally = self._tallies.setdefault(near, self._tally(arc.links[0].near))
             tally.lacks.update(unpaired)
             tally.lacks_since = tally.passed
             tally.claimed += keys
@@ -301,26 +280,28 @@ class Search:
 
     def _lacks(self, tally: _Tally, *, at_any_cost: bool = False) -> float:
         self._tree.refresh()
-        arcs = self._tree.next.get(tally.at.node)
-        if not arcs or self._tallies.get(tally.at.node) is not tally:  # merged into another
+        arcs = self._tree.next.get(node := tally.at.node)
+        if not arcs or self._tallies.get(node) is not tally:  # merged into another
             return 0
-        if self._endless and not self._endless.isdisjoint(self._around(tally.at.node)):
+        if self._endless and not self._endless.isdisjoint(self._around(node)):
             return 0
-        care = self._care(tally)
         spent = 0 if at_any_cost else tally.missed + tally.waste
-        cost = 1 + spent / (tally.hits + care)
-        lacking = self._flows(tally.at.node, care, cost, is_new=tally.has_new_arc)
+        thrift = 1 / (1 + spent / (tally.hits + tally.care))
+        lacking = max(
+            effort.flows_worth(arcs, tally.path_worth * thrift),
+            self._flows(node, tally.care * thrift, is_new=tally.has_new_arc)
+            if tally.claimed
+            else 0,
+        )
         lacking -= tally.passed
-        width = sum([len(arc.interfaces) for arc in arcs])
-        if tally.has_new_arc and tally.passed < 2 * stopping_point(width):
+        if tally.has_new_arc and tally.passed < 2 * stopping_point(width(arcs)):
             for bundle in self._bundles(arcs):
-                links = sum([len(arc.interfaces) for arc in bundle])
-                flows = sum([arc.flows for arc in bundle])
-                lacking = max(lacking, (flows_due(bundle) - flows) * width / links)
+                links, flows = width(bundle), sum([arc.flows for arc in bundle])
+                lacking = max(lacking, (flows_due(bundle) - flows) * width(arcs) / links)
                 if flows < stopping_point(links) / 2:
-                    tally.promise = max(tally.promise, 2 * links * care)
-        if unpaired := sum([not _leads_to(tally.at.node, far) for far in tally.lacks]):
-            due = tally.lacks_since + flows_needed(width + unpaired, constants.MISS / care)
+                    tally.promise = max(tally.promise, (3 * links - 1) * tally.care)
+        if unpaired := sum([not _leads_to(node, far) for far in tally.lacks]):
+            due = tally.lacks_since + flows_needed(width(arcs) + unpaired, effort.MISS / tally.care)
             lacking = max(lacking, due - tally.passed)
         return lacking - tally.pending
 
@@ -338,8 +319,8 @@ class Search:
             aimed.missed += 1
             aimed.waste += sum([self._surcharge(flow, each) for each in flow.results.values()])
         met = filter(None, map(router_of, flow.results.values()))
-        if aimed.is_allowed and not all(map(tracer.may_search, met)):
-            aimed.is_allowed, aimed.promise = False, 1
+        if aimed.care > 1 and not all(map(tracer.may_search, met)):
+            aimed.care = aimed.promise = 1
 
     def _surcharge(self, flow: Flow, result: Result) -> float:
         if reply := self._tracer.hear(flow, result):
@@ -355,10 +336,11 @@ class Search:
             return 1
         return 1 + constants.HEAT_PRICE * prober.heat(address) ** 2
 
-    def _flows(self, node: Node, care: float, cost: float = 1.0, *, is_new: bool = False) -> float:
-        gaps = [each for arc in self._tree.next[node] for each in arc.between]
-        cost *= max(map(self._toll, gaps), default=1) ** 2
-        return self._tracer.effort.flows(self._tree, node, cost, is_new=is_new, care=care)
+    def _flows(self, node: Node, care: float, *, is_new: bool = False) -> float:
+        arcs = self._tree.next[node]
+        toll = max([self._toll(each) for arc in arcs for each in arc.between], default=1)
+        worth = effort.worth_for_links(self._tree, node, self._tracer.shards, is_new=is_new)
+        return effort.flows_worth(arcs, worth * care / toll**2)
 
     async def _follow(self, first: _Tally, flow: Flow, hop: int) -> set[Node]:
         """For as many hops as have a use for it. Returns the routers passed."""
@@ -379,16 +361,15 @@ class Search:
                         tallies[node].passed += 1
                         tallies[node].vantages |= 1 << vantage
                     passed.add(node)
-                    arcs = self._tree.next.get(node, ())
-                    if sum([len(arc.interfaces) for arc in arcs]) > constants.MOST_NEXT_HOPS:
+                    if width(self._tree.next.get(node, [])) > constants.MOST_NEXT_HOPS:
                         self._endless.add(node)
                 last = tracer.hear(flow, flow.results[hop := max(flow.results)])
                 # A router that loops packets to itself answers at every hop, and makes no link.
                 if not last or last.node in passed or hop >= constants.LONGEST_PATH:
                     break
                 tally = tallies.get(last.node)
-                if not tally or (self._lacks(tally) <= 0 and not self._is_unlike(tally, vantage)):
-                    self._resting[last.node].append((flow, hop))
+                if tally and self._lacks(tally) <= 0 and not self._is_unlike(tally, vantage):
+                    tally.resting.append((flow, hop))
                     break
         # A search that counted on this flow has ended, and the flow may have shown further links.
         for tally in filter(None, map(tallies.get, passed)):
@@ -402,7 +383,7 @@ class Search:
 
     def _settle(self) -> None:
         tracer, done = self._tracer, []
-        for tally in self._tallies.values():
+        for tally in [each for each in self._tallies.values() if each.claimed]:
             if self._lacks(tally, at_any_cost=True) > tally.passed:  # let another tree try
                 tracer.searched.difference_update(tally.claimed)
             else:

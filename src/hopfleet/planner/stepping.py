@@ -8,6 +8,8 @@ from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Evidence, Tree
 from hopfleet.planner.walk import Walk
 
+STRAYS = 6  # that are traced back from one reply; the next would show the same
+
 
 async def step_from(
     tracer: Tracer, tree: Tree, flow: Flow, node: Node, hop: int, step: str
@@ -26,12 +28,18 @@ async def step_from(
         at = hop + gaps[0]
         reply = await tracer.ask(flow, at, _footprint(tracer, arcs, gaps[0], sure), step)
     tree.refresh()
-    is_dear = node.price >= constants.DEAR and not is_placed
+    is_optional = not is_placed and bool(tree.onward(node))
+    is_dear = is_optional and node.price >= constants.DEAR
+    if is_optional and reply and at > hop + 1 and (link := _way_in(tree, reply, node, is_dear)):
+        return await _take(tracer, tree, flow, link, at, step)
     for back in range(at - 1, max(hop - constants.STEPS_BACK, -1), -1):
         if reply and back not in flow.results and (link := _way_in(tree, reply, node, is_dear)):
             return await _take(tracer, tree, flow, link, back + 1, step)
-        if is_dear and back == at - 1 and (not reply or _is_familiar(tree, reply, node)):
-            return []  # nothing new, and not worth a reply from the router to place
+        if is_optional and back == at - 1 and (not reply or _is_familiar(tree, reply, node)):
+            is_stray = not (any(k.near.node is node for k in reply.before) if reply else gaps)
+            tree.strays[flow.vantage, at, reply] += is_stray
+            if is_dear or (is_stray and tree.strays[flow.vantage, at, reply] > STRAYS):
+                return []  # nothing new, and not worth a reply from the router to place
         if not back:
             reply = tracer.graph.vantages[flow.vantage]
         elif back in flow.results:
@@ -85,7 +93,8 @@ def _way_in(tree: Tree, reply: Interface, expected: Node, is_dear: bool) -> Link
         if link.near.node is expected:
             is_known = link.arc in tree.next.get(expected, ())
             if link.between or reply.is_shared:
-                return link if is_known and (is_dear or link.between) else None
+                is_sure = tree.ways_in(reply.node) == [link.arc] and tree.is_measured(link.arc)
+                return link if is_known and (is_dear or is_sure) else None
             return link
     return None
 

@@ -30,7 +30,7 @@ from hopfleet.planner.sample import Sample
 from hopfleet.planner.tracer import Tracer
 
 # The findings that other shards, and a successor, follow.
-SHARED = ("stand_ins", "links", "crossed", "claimed", "searched")
+SHARED = ("stand_ins", "links", "aliases", "crossed", "claimed", "searched")
 
 READ_S = 5.0  # between readings of the results; by then a probe's has come
 
@@ -199,6 +199,8 @@ class Survey:
 
     def _read(self, batch: Findings) -> None:
         self._ledger.read(batch)
+        if aliases := batch.get("aliases"):  # the keeper passes on only other shards'
+            self.follow("aliases", [tuple(row.values()) for row in aliases.to_pylist()])
         if "hops" in batch:
             self._unread.append(batch["hops"])
             if (until := self._prober.now - READ_S) >= self._read_at:

@@ -15,7 +15,6 @@ from hopfleet.planner import constants
 from hopfleet.planner.allowance import LEAST_SEARCH_LOAD_S, Allowance, has_room
 from hopfleet.planner.census.vantages import Vantages
 from hopfleet.planner.counts import Counts
-from hopfleet.planner.effort import Effort
 from hopfleet.planner.forecast import Forecast
 from hopfleet.planner.graph import Arc, Graph, Interface, Link, Node
 from hopfleet.planner.probing import Flow, Flows, Footprint, Prober, Unsent
@@ -56,7 +55,6 @@ class Tracer:
         self.twofold = Twofold(prober, self.proving, self.pairings)
         self.tying: dict[Interface, Future[None]] = {}  # new ones, whose link some walk is finding
         self.leads: dict[Interface, Lead] = {}  # the oldest first
-        self.effort = Effort(self.graph, self.shards)
         self.counts = Counts(prober, self.graph, shard)
         self.stretches = Stretches(self.graph.end.node)
         self.forecast = Forecast(self.stretches)

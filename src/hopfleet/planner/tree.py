@@ -85,6 +85,7 @@ class Tree:
         self.loose: list[Interface] = []  # that it leads to and not on from
         self.fresh: list[Arc] = []  # that no search has looked at
         self.early_ends: Counter[Interface] = Counter()  # flows that went no further
+        self.strays = Counter[tuple[int, int, Interface | None]]()  # by place and reply
         self.answered: set[Interface] = set()
         self.precedents = b""  # the earlier trees that are most like it; see precedents.py
         self.revisions = 0  # of its spines
@@ -192,12 +193,15 @@ class Tree:
             self.base.refresh()
 
     def mend(self, far: Interface) -> None:
-        """An interface that has left its router has left the router's next hops behind."""
+        """An interface that has left its router has left the router's next hops behind. A guess
+        from its own links is put to the test later, and is better than paths that stop there."""
         end = self._graph.end
         if far is not end and far.node not in self.next:
             known = [k for k in far.after.values() if k.far.node in self.next or k.far is end]
-            if len({link.arc for link in known}) == 1:
-                self.add(known[0], Evidence.GUESSED)
+            known = [k for k in known if all(far.node is not a.far for a in self.spine(k.far.node))]
+            if known:
+                link = max(known, key=lambda k: (k.far in self.answered, k.far is not end, k.flows))
+                self.add(link, Evidence.GUESSED)
             else:
                 self.loose.append(far)
 
