@@ -32,13 +32,18 @@ def test_results_come_as_columns_and_stay_in_the_flow_until_its_row_is_closed():
     assert not waves.flows(7)
 
 
-def test_each_probe_has_its_own_footprint():
+def test_each_probe_has_its_own_footprint_and_no_two_shards_share_a_stream():
     prober, asked = InstantProber(answer), []
     probe, router = prober.probe, prober.addresses.id(ROUTER)
     prober.probe = lambda *given: asked.append(given[2:4]) or probe(*given)
     waves = Waves(prober, Flows(JOB, Random(0)), "test")
     waves.send([0, 1], 0, 0, 5, 1, [[router, NONE]], [[0.25, 0.5], [1, 0]], stream=[3, 4])
-    assert asked == [(((ROUTER, 0.25), (None, 0.5)), ("test", 3)), (((ROUTER, 1),), ("test", 4))]
+    assert [each for each, _ in asked] == [((ROUTER, 0.25), (None, 0.5)), ((ROUTER, 1),)]
+    waves.send(2, 0, 0, 5, 1, stream=3)
+    Waves(prober, Flows(JOB, Random("another shard")), "test").send(0, 0, 0, 5, 1, stream=3)
+    likes = [like for _, like in asked]
+    assert [likes.index(like) for like in likes] == [0, 1, 0, 3]
+    assert len(prober.run(waves.receive_all())) == 3
 
 
 def test_columns_of_keys_name_the_flows_that_are_drawn_one_by_one():

@@ -180,7 +180,7 @@ class Flows:
     """Draws flows toward a round's targets."""
 
     def __init__(self, job: Job, random: Random) -> None:
-        self._random = random
+        self.random = random
         self._method = Method[job.settings.protocol.upper()]
         self._addresses = job.targets.address.tobytes()
         self._free_bits = job.targets.free_bits.tobytes()
@@ -197,7 +197,7 @@ class Flows:
     def draw(self, vantage: int, prefix: int, rank: int, *, roam: bool = True) -> Flow:
         """A new flow. To `roam` among the prefix's addresses also moves balancers that hash only
         the destination; otherwise it goes to the target's own address."""
-        draw, own = self._random.getrandbits(32), int.from_bytes(self.address(prefix)[14:])
+        draw, own = self.random.getrandbits(32), int.from_bytes(self.address(prefix)[14:])
         flow = self.of_key(vantage, prefix, _key(own, self._free_bits[prefix] * roam, draw), rank)
         flow.drawn = flow.number
         return flow
@@ -214,7 +214,7 @@ class Flows:
     def keys(self, prefix: Array, draws: Array | None = None, *, roam: bool = True) -> Array:
         """The keys of new flows, as `draw` makes them from 32 random bits each."""
         if draws is None:
-            draws = np.frombuffer(self._random.randbytes(4 * len(prefix)), np.uint32)
+            draws = np.frombuffer(self.random.randbytes(4 * len(prefix)), np.uint32)
         own = np.frombuffer(self._addresses, ">u2")[7::8][prefix].astype(np.int64)
         bits = np.frombuffer(self._free_bits, np.uint8)[prefix].astype(np.int64)
         keys: Array = _key(own, bits * roam, draws.astype(np.int64))

@@ -63,6 +63,7 @@ class Waves:
     ) -> None:
         self.pending = 0  # probes whose results have not been taken
         self._prober, self._flows, self._step, self._purpose = prober, flows, step, purpose
+        self._name = flows.random.getrandbits(32)  # the calendar also has other shards' streams
         self._open: defaultdict[int, dict[tuple[int, ...], Flow]] = defaultdict(dict)
         self._integers: list[int] = []
         self._floats: list[float] = []
@@ -97,7 +98,7 @@ class Waves:
                 own = flows[name] = self._flows.of_key(*name)
                 own.purpose = self._purpose
             own.rank = ranks[n]
-            result = probe(own, asked[4], footprints[n], (step, asked[5]), waits[n])
+            result = probe(own, asked[4], footprints[n], (step, asked[5], self._name), waits[n])
             after(result, self._collect(asked, result))
 
     async def receive(self) -> Replies:
