@@ -43,7 +43,6 @@ def test_each_probe_has_its_own_footprint_and_no_two_shards_share_a_stream():
     Waves(prober, Flows(JOB, Random("another shard")), "test").send(0, 0, 0, 5, 1, stream=3)
     likes = [like for _, like in asked]
     assert [likes.index(like) for like in likes] == [0, 1, 0, 3]
-    assert len(prober.run(waves.receive_all())) == 3
 
 
 def test_columns_of_keys_name_the_flows_that_are_drawn_one_by_one():

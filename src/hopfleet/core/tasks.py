@@ -7,7 +7,8 @@ import heapq
 import itertools
 from collections import deque
 from collections.abc import Callable, Coroutine, Generator, Iterable
-from typing import Any, Generic, TypeAlias, TypeVar
+from functools import partial
+from typing import Any, Generic, NoReturn, TypeAlias, TypeVar, cast
 
 T = TypeVar("T")
 Work: TypeAlias = Coroutine[Any, Any, T]
@@ -38,6 +39,13 @@ class Task(Future[T]):
         self.behind: Task[Any] | None = None  # which came to wait for the same future before it
 
 
+class _Call(partial[None]):
+    """Work of a single step, which needs no frame while it waits."""
+
+    def send(self, _: None) -> NoReturn:
+        raise StopIteration(self())
+
+
 class Tasks:
     """Runs tasks in the order in which they became ready. An exception in one is fatal."""
 
@@ -49,9 +57,9 @@ class Tasks:
         self.ready.append(task)
         return task
 
-    def after(self, future: Future[Any], work: Work[None]) -> None:
-        """Spawn it once the future is done."""
-        task = self.spawn(work)
+    def after(self, future: Future[Any], call: Callable[..., None], *arguments: object) -> None:
+        """Make the call in its turn, once the future is done."""
+        task = self.spawn(cast("Work[None]", _Call(call, *arguments)))
         if not future.done:
             self.ready.pop()
             task.behind, future.waiter = future.waiter, task

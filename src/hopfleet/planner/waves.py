@@ -99,7 +99,7 @@ class Waves:
                 own.purpose = self._purpose
             own.rank = ranks[n]
             result = probe(own, asked[4], footprints[n], (step, asked[5], self._name), waits[n])
-            after(result, self._collect(asked, result))
+            after(result, self._collect, asked, result)
 
     async def receive(self) -> Replies:
         """Wait until a result has come, or for `wake`. Then `take`."""
@@ -150,7 +150,7 @@ class Waves:
             for row in zip(ids.tolist(), chances.tolist(), strict=True)
         ]
 
-    async def _collect(self, asked: tuple[int, ...], future: Future[Result | None]) -> None:
+    def _collect(self, asked: tuple[int, ...], future: Future[Result | None]) -> None:
         it, responder = future.value or _UNSENT, NONE
         if it.responder:
             is_target = it.responder == it.target
