@@ -117,6 +117,10 @@ class Group:
         self._open += 1
         self._tasks.spawn(work, self)
 
+    @property
+    def is_idle(self) -> bool:
+        return not self._open
+
     def end_one(self) -> None:
         self._open -= 1
         if not self._open:

@@ -62,18 +62,23 @@ class Leads:
 
     def follow(self, prefixes: Container[int] | None = None) -> None:
         """Those of flows toward these, or all."""
-        tracer = self._tracer
-        for far, (flow, hop) in [*tracer.leads.items()]:
-            if far.before or prefixes is None or flow.prefix in prefixes:
-                del tracer.leads[far]
-                if not far.before and tracer.claim(key_of(far.address)):
-                    own = replace(flow, results={**flow.results})
-                    self._group.start(_follow(tracer, far, own, hop, self._forks))
+        self._group.start(self._follow_all(prefixes))
 
     async def finish(self) -> None:
-        for _ in range(constants.TRIES):  # one lead brings others, and the round waits for them
-            self.follow()
-            await self._group.finish()
+        self.follow()
+        await self._group.finish()
+
+    async def _follow_all(self, prefixes: Container[int] | None) -> None:
+        tracer = self._tracer
+        for _ in range(constants.TRIES):  # one lead brings others
+            works = []
+            for far, (flow, hop) in [*tracer.leads.items()]:
+                if far.before or prefixes is None or flow.prefix in prefixes:
+                    del tracer.leads[far]
+                    if not far.before and tracer.claim(key_of(far.address)):
+                        own = replace(flow, results={**flow.results})
+                        works.append(_follow(tracer, far, own, hop, self._forks))
+            await tracer.tasks.gather(works)
 
 
 async def _follow(

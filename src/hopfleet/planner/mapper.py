@@ -7,7 +7,6 @@ from hopfleet.core.tasks import Group, Turnstile
 from hopfleet.planner import constants
 from hopfleet.planner.absentees import Absentees
 from hopfleet.planner.census import Census
-from hopfleet.planner.leads import Leads
 from hopfleet.planner.origin import Crew, Origin
 from hopfleet.planner.probing import Row
 from hopfleet.planner.spanning import Spanning
@@ -30,8 +29,9 @@ class Mapper:
         *,
         replaces: bool,
     ) -> None:
-        self.tracer, self.census, self.leads = tracer, census, Leads(tracer)
+        self.tracer, self.census = tracer, census
         self._crew = crew = Crew(tracer, census, Spanning(tracer), Spines(tracer), placed)
+        self.leads = crew.leads
         self.absentees = Absentees(tracer, crew.spanning, crew.spines, saved)
         self._targets, self._replaces = targets, replaces
         self._count = self._sorted = self._done = 0  # blocks
@@ -67,7 +67,6 @@ class Mapper:
         await origin.sort()
         self._sorted += 1
         await origin.place()
-        self.leads.follow(set(prefixes))
         then(prefixes)
         self._done += 1
         for route in origin.routes:

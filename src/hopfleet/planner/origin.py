@@ -14,7 +14,7 @@ from hopfleet.core.tasks import Future, Group, Task, Turnstile
 from hopfleet.planner import constants
 from hopfleet.planner.census import Census, End
 from hopfleet.planner.graph import Interface, Node
-from hopfleet.planner.leads import note_ends
+from hopfleet.planner.leads import Leads, note_ends
 from hopfleet.planner.membership import Difference, Table
 from hopfleet.planner.past_targets import look_past_targets
 from hopfleet.planner.probing import Unsent
@@ -47,6 +47,10 @@ class Crew:
     def table(self) -> Table:
         return Table(self.tracer)
 
+    @cached_property
+    def leads(self) -> Leads:
+        return Leads(self.tracer)
+
 
 class Origin:
     """A prefix is compared with a class's tree up to the last network, and then with the tail for
@@ -57,6 +61,7 @@ class Origin:
         self.routes: list[Route] = []
         self._crew, self._tracer, self._destination = crew, crew.tracer, destination
         self._ends: dict[int, End] = {}
+        self._unexplored: dict[int, End] = {}
         self._fresh: list[int] = []  # from the census
         self._waiting: defaultdict[Route, list[int]] = defaultdict(list)  # for a fit leader
         self._at: dict[int, Route | Site] = {}  # with which each prefix was last to be compared
@@ -86,14 +91,25 @@ class Origin:
         """Put each prefix in a tree for its class and last hop, as the census finds it."""
         while not self._census.done:
             self._take_ends()
+            is_idle = self._work.is_idle and all(each.own.written.done for each in self.routes)
+            if is_idle and self._is_traced:
+                self._look_around()
             await self._tracer.prober.sleep(TICK_S)
         self._is_traced = True
         self._take_ends()
         await self._work.finish()
         for route in self.routes:
             await route.own.written
-        note_ends(self._tracer, self._ends, rank := self._destination.rank)
-        self._tracer.pairings.start(look_past_targets(self._tracer, self._ends, rank))
+        self._look_around()
+
+    def _look_around(self) -> None:
+        """For links that no tree has. It begins while the census still waits out outages, or its
+        own silences would have to wait them out afterwards."""
+        ends, self._unexplored = self._unexplored, {}
+        if ends:
+            note_ends(self._tracer, ends, rank := self._destination.rank)
+            self._tracer.pairings.start(look_past_targets(self._tracer, ends, rank))
+            self._crew.leads.follow(ends)
 
     async def _count(self) -> None:
         rank = self._tracer.rank(self._destination, Stage.SPAN)
@@ -107,7 +123,7 @@ class Origin:
 
     def _on_end(self, prefix: int, end: End) -> None:
         if end.ending in _FITNESS and end.last_hop and prefix not in self._crew.placed:
-            self._ends[prefix] = end
+            self._ends[prefix] = self._unexplored[prefix] = end
             self._fresh.append(prefix)
             if goal := self._goal(prefix):
                 self._destination.last_hops[goal] = None
