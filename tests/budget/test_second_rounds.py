@@ -2,7 +2,7 @@
 
 from hopfleet.core.findings import LimitKind
 from hopfleet.lab.emulator.drawing import Drawing
-from hopfleet.lab.emulator.tables import Fate
+from hopfleet.lab.emulator.tables import Fate, Quirk
 from hopfleet.lab.simulator import simulate
 from hopfleet.maps.limits import read_limits
 from tests.budget.test_overruns import tally
@@ -49,3 +49,9 @@ def test_a_tight_router_that_answers_as_the_target_like_a_fast_one(tmp_path):
     assert run.finished and run.score.load.tight_drops.share < 0.02
     requests = sum(tally(drawing, run, name)["requests"] for name in ("gw1", "up0"))
     assert run.round_s < 2 * requests / run.job.settings.share
+
+
+def test_late_replies_teach_no_limit(tmp_path):
+    drawing = Drawing(12, seed=1).sites("core a edge#", 10, 150, [*MIXED, Fate.NO_ROUTE])
+    network = drawing.set("a edge#", quirks=Quirk.SLOW).network()
+    assert not read_limits(simulate(network, network.job(), tmp_path, limit_s=60).map_dir)

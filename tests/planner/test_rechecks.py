@@ -68,3 +68,8 @@ def test_lasting_silences_outdate_nothing_and_are_waited_for_once(tmp_path, trai
     assert not retraced(result)
     traced_s = max(times(result, step)[-1] for step in ("census", "search", "member", "sample"))
     assert result.run.round_s < traced_s + 1.5 * OUTAGE_S
+
+
+def test_lost_replies_in_a_loop_are_no_outage(tmp_path):
+    network = Drawing(6, loss=0.02).sites("core a# b# edge#", 12, 2, [Fate.LOOP]).network()
+    assert not retraced(Round(network, network.job(), tmp_path))

@@ -20,6 +20,7 @@ RATES = np.array([1, 10, 2, 5, 20, 50, 3, 4, 6, 8, 15, 25, 30, 40, 1.5, 2.5, 7, 
 LARGEST_BURST, LONGEST_BURST_S = 10, 5.0  # whichever is more
 LINUX_BURST = 6  # for each source, at 10 a second, or 1 in older kernels
 JITTERS_S = np.array([0, 0.04, 0.1])  # by which the times of two probes may be out of step
+SAME_SLOT_S = 0.005  # by which a shard may misjudge the calendar's clock
 NATS = 12.0  # by which a limit must be likelier than misses at random
 NATS_PER_MISS = 3.0  # between two limits, of which one is commoner and the other explains more
 REFILLS, SURE_MISSES = 3, 2  # that it must explain, and half of the sure ones
@@ -40,6 +41,8 @@ def explain(
 ) -> dict[Kind, float]:
     """The limits that dropped the misses, which are as in `core.bookings.Miss`. All are known
     from `since` on. `likely` has the limits that need fewer nats than others."""
+    late = replies[replies["delay_s"] > LONGEST_DELAY_S]
+    misses = [miss for miss in misses if not (len(late) and _is_among(late, *miss[:2]))]
     unanswered = np.array([(at, 0, vantage, refused) for at, vantage, refused, _ in misses], PROBE)
     probes = np.concatenate([replies, unanswered])
     order = _by_arrival(probes, replies)
@@ -75,6 +78,10 @@ def has_outrun(replies: Probes, kind: Kind, rate: float) -> bool:
     probes = probes[_scopes(probes)[kind]]
     in_use = _in_use(probes, np.arange(len(probes)), kind, rates)
     return bool((in_use >= _largest_burst(rates)).any())
+
+
+def _is_among(replies: Probes, at: float, vantage: int) -> bool:
+    return bool(((abs(replies["at"] - at) < SAME_SLOT_S) & (replies["vantage"] == vantage)).any())
 
 
 def _by_arrival(probes: Probes, replies: Probes) -> Rows:
@@ -136,8 +143,10 @@ def _fit(
     rate, jitter = np.unravel_index(scores.argmax(), scores.shape)
     if scores[rate, jitter] <= 0:
         return None
-    # While one vantage asks, a limit for each source looks like one for all.
-    is_unlikely = kind is Kind.SOURCE and not -0.5 < most[rate] + 1 - LINUX_BURST < 1.5
+    # While one vantage asks, a limit for each source looks like one for all. Taking the lowest
+    # for one for all would cost far more time than the other mistake costs drops.
+    is_linux = RATES[rate] == RATES.min() or -0.5 < most[rate] + 1 - LINUX_BURST < 1.5
+    is_unlikely = kind is Kind.SOURCE and not is_linux
     score = scores[rate, jitter] - is_unlikely / 2
     return float(score), float(RATES[rate]), is_empty[rate, jitter] & missed
 

@@ -17,6 +17,7 @@ from hopfleet.core.findings import LimitRow
 
 FITTED_REPLIES = 512  # of a router, by which its misses are judged
 REST_S, FIRST_REST = 1.0, 8  # after so many misses; each further rest takes twice as many
+MISS_SLOTS = 5  # that a miss costs a router once any has a limit, so that a flood slows at once
 RESTORED_PATIENCE = 200  # at least
 ODDS_NATS = 4.0  # by which a limit that other routers have must be likelier than not
 
@@ -65,6 +66,8 @@ class Learner:
         due = {self._router(self._again.pop()): None} if self._again else {}
         for miss in misses:
             self._missed[(router := self._router(miss[0])).identity] += 1
+            if self._limits and not (router.name or router.limits):
+                router.owe(MISS_SLOTS * router.slot_s, self._routers.now)
             if self._misses.add(miss):
                 due[router] = None
         for router in due:

@@ -93,15 +93,15 @@ class Rechecks:
             self._prober.note("rechecked", time)
 
     def _take(self, sent: Sent, pair: int, has_passed: bool) -> None:
-        if has_passed:
-            run = self._runs.pop(pair, [])
-            drained = sent.time - constants.LATE_REPLY_S  # since when a bucket may have been empty
-            self._close([k for k in run if k.hop_limit <= sent.hop_limit and k.time < drained])
-            if further := [each for each in run if each.hop_limit > sent.hop_limit]:
-                self._runs[pair] = further
-        elif sent.responder is None:
+        if sent.responder is None:
             self._runs.setdefault(pair, []).append(sent)
-        elif (stop := (sent.prefix, sent.responder)) not in self._stops:
+            return
+        run = self._runs.pop(pair, [])
+        drained = sent.time - constants.LATE_REPLY_S  # since when a bucket may have been empty
+        self._close([k for k in run if k.hop_limit <= sent.hop_limit and k.time < drained])
+        if further := [each for each in run if each.hop_limit > sent.hop_limit]:
+            self._runs[pair] = further
+        if not has_passed and (stop := (sent.prefix, sent.responder)) not in self._stops:
             self._stops.add(stop)
             self._start([sent], 1)
 
