@@ -148,7 +148,7 @@ class Recorder:
         def _(spawn, *args):
             task = spawn(*args)
             task.label, task.chain = self._label_here(), self._chain_here()
-            if task.work.__qualname__ == "Rechecks.read":  # a batch starts it, for the last results
+            if getattr(task.work, "__qualname__", "") == "Rechecks.read":  # a batch starts it
                 task.chain = next((v for k, v in self.latest.items() if k.tasks is args[0]), None)
             return task
 
