@@ -62,6 +62,7 @@ class Loops:
 
     async def _walk(self, trace: Trace, top: int, members: _Members) -> None:
         period = len(members)
+        trace.flow.rank = 0  # no other chain of probes is as long
         entry = await self._entry(trace, top - period, period, set())
         if await self._goes_on(trace, top, range(entry, entry + period)):
             turn, fickle = await self._first_turn(trace, entry)
