@@ -5,18 +5,37 @@ for hop in client.path("oslo", "2001:db8::1").hops:
     print(hop.hop, hop.addresses, hop.evidence)
 """
 
+import re
 import ssl
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import closing, contextmanager
 from functools import partial
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
+from itertools import chain, count, islice, takewhile
 from pathlib import Path
 from typing import TypeAlias, TypeVar
 from urllib.parse import quote, urlencode, urlsplit
 
 import msgspec
+import pyarrow as pa
+import pyarrow.parquet as pq
 
-from hopfleet.api.answers import VERSION_HEADER, Files, LiveTrace, Problem, TraceRequest, Versions
+from hopfleet.api.answers import (
+    MAX_COMPARED,
+    MAX_PATHS,
+    MAX_STRANDED,
+    STUDY_TIMEOUT_S,
+    VERSION_HEADER,
+    ChangesRequest,
+    DrainRequest,
+    Files,
+    LiveTrace,
+    Names,
+    PathsRequest,
+    Problem,
+    TraceRequest,
+    Versions,
+)
 from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.staging import new_directory
 from hopfleet.core.status import FleetStatus
@@ -29,9 +48,11 @@ from hopfleet.net.tokens import Scope, token_file
 
 T = TypeVar("T")
 Version: TypeAlias = int | str | None
+Pairs: TypeAlias = Iterable[tuple[str, str]]
 
 _CHUNK_BYTES = 1 << 20
 _IN_PATHS = "/%:@!$&'()*+,;="  # RFC 3986, besides what is never quoted
+_STUDY = re.compile(r"/drain|[?&]exact=1")  # a question that goes through all paths
 _TRY_LATER = 408, 429  # from a proxy
 
 
@@ -72,6 +93,9 @@ class Client:
     def manifest(self, version: Version = None) -> Manifest:
         return self._ask(Manifest, version, "")
 
+    def names(self, version: Version = None) -> Names:
+        return self._ask(Names, version, "/names")
+
     def path(
         self, vantage: str, target: str, explain: bool = False, version: Version = None
     ) -> answers.DetailedRoute:
@@ -81,16 +105,75 @@ class Client:
     def neighbourhood(self, router: str, version: Version = None) -> answers.Neighbourhood:
         return self._ask(answers.Neighbourhood, version, "/neighbourhood", router=router)
 
+    def paths(self, pairs: Pairs, version: Version = None) -> pa.Table:
+        """A row for each (vantage, prefix), in order and from one map."""
+        route = f"/v1/maps/{self.manifest(version).id}/paths"
+        asked = map(PathsRequest, _batches(pairs, MAX_PATHS))
+        return pa.concat_tables(self._exchange(route, _arrow, each) for each in asked)
+
+    def path_lines(self, pairs: Pairs, version: Version = None) -> Iterator[bytes]:
+        """The same as JSON lines, many at a time."""
+        route = f"/v1/maps/{self.manifest(version).id}/paths?format=json"
+        return (self._exchange(route, _read, PathsRequest(p)) for p in _batches(pairs, MAX_PATHS))
+
+    def table(self, name: str, version: Version = None) -> pa.Table:
+        """One of the map's Parquet tables, such as `links`."""
+        route = f"/v1/maps/{self.manifest(version).id}/files"
+        names = [each.name for each in self._call(Files, route).files]
+        if not (parts := [each for each in names if each.partition("/")[0] == f"{name}.parquet"]):
+            raise InputError(f"the map has no table {name!r}")
+        files = (self._exchange(f"{route}/{each}", _read, is_known=True) for each in parts)
+        return pa.concat_tables(pq.read_table(pa.BufferReader(file)) for file in files)
+
     def through_router(
-        self, router: str, limit: int = 100, version: Version = None
+        self, router: str, limit: int = 100, version: Version = None, *, exact: bool = False
     ) -> answers.Traffic:
-        return self._ask(answers.Traffic, version, "/crossing/router", router=router, limit=limit)
+        query = {"router": router, "limit": limit, "exact": int(exact)}
+        return self._ask(answers.Traffic, version, "/crossing/router", **query)
 
     def through_link(
-        self, near: str, far: str, limit: int = 100, version: Version = None
+        self, near: str, far: str, limit: int = 100, version: Version = None, *, exact: bool = False
     ) -> answers.Traffic:
-        query = {"near": near, "far": far, "limit": limit}
+        query = {"near": near, "far": far, "limit": limit, "exact": int(exact)}
         return self._ask(answers.Traffic, version, "/crossing/link", **query)
+
+    def drain(
+        self,
+        routers: Iterable[str] = (),
+        links: Pairs = (),
+        limit: int = 100,
+        version: Version = None,
+    ) -> answers.Drain:
+        asked = DrainRequest(tuple(routers), tuple(links))
+        return self._ask(answers.Drain, version, "/drain", asked, limit=limit)
+
+    def stranded(
+        self, routers: Iterable[str] = (), links: Pairs = (), version: Version = None
+    ) -> pa.RecordBatchReader:
+        """All pairs that such a drain leaves no known way. They are fetched as they are read."""
+        asked = DrainRequest(tuple(routers), tuple(links))
+        route = f"/v1/maps/{self.manifest(version).id}/drain/pairs?offset="
+        pages = (self._exchange(f"{route}{n}", _arrow, asked) for n in count(0, MAX_STRANDED))
+        first = next(pages)
+        batches = (
+            each for page in takewhile(len, chain([first], pages)) for each in page.to_batches()
+        )
+        return pa.RecordBatchReader.from_batches(first.schema, batches)
+
+    def autonomous_system(
+        self,
+        asn: int,
+        limit: int = 100,
+        offset: int = 0,
+        version: Version = None,
+        *,
+        exact: bool = False,
+    ) -> answers.AutonomousSystem:
+        query = {"asn": asn, "limit": limit, "offset": offset, "exact": int(exact)}
+        return self._ask(answers.AutonomousSystem, version, "/as", **query)
+
+    def overview(self, limit: int = 40, version: Version = None) -> answers.Overview:
+        return self._ask(answers.Overview, version, "/overview", limit=limit)
 
     def diff(
         self,
@@ -102,11 +185,20 @@ class Client:
         vantage: str = "",
         target: str = "",
         router: str = "",
+        far: str = "",
     ) -> answers.Diff:
         """By default, since the last map before that was neither cancelled nor left empty."""
         query = {"since": since, "limit": limit, "offset": offset}
-        only = {"vantage": vantage, "target": target, "router": router}
+        only = {"vantage": vantage, "target": target, "router": router, "far": far}
         return self._ask(answers.Diff, version, "/diff", **query, **only)
+
+    def pair_changes(
+        self, pairs: Pairs, since: int = 0, version: Version = None
+    ) -> Iterator[answers.PairChanges]:
+        """For each (vantage, prefix), in order."""
+        route = f"/v1/maps/{self.manifest(version).id}/diff/pairs?since={since}"
+        for some in _batches(pairs, MAX_COMPARED):
+            yield from self._call(list[answers.PairChanges], route, ChangesRequest(some))
 
     def history(self, vantage: str, target: str, version: Version = None) -> answers.PathHistory:
         query = {"vantage": vantage, "target": target}
@@ -146,9 +238,17 @@ class Client:
                 raise Unavailable(f"map {listing.version} did not arrive whole: {error}") from None
         return listing.version
 
-    def _ask(self, kind: type[T], version: Version, question: str, **query: object) -> T:
+    def _ask(
+        self,
+        kind: type[T],
+        version: Version,
+        question: str,
+        body: object = None,
+        /,
+        **query: object,
+    ) -> T:
         name = "latest" if version is None else version
-        answer = self._call(kind, f"/v1/maps/{name}{question}?{urlencode(query)}")
+        answer = self._call(kind, f"/v1/maps/{name}{question}?{urlencode(query)}", body)
         # An outage's empty map has a number above the latest.
         if isinstance(version, str) or (version or 0) > self.newest:
             manifest = self._call(Manifest, f"/v1/maps/{name}")
@@ -175,6 +275,8 @@ class Client:
                 try:
                     with _on_the_wire():
                         connection.request(method, root + route, data, self._headers)
+                        if _STUDY.search(route):
+                            connection.sock.settimeout(self._timeout_s + STUDY_TIMEOUT_S)
                         response = connection.getresponse()
                     with response:
                         self._accept(response, latest=route.startswith("/v1/maps/latest"))
@@ -262,6 +364,23 @@ def _on_the_wire() -> Iterator[None]:
         yield
     except (OSError, HTTPException, ValueError, msgspec.DecodeError) as error:
         raise Unavailable(str(error) or type(error).__name__) from None
+
+
+def _batches(pairs: Pairs, size: int) -> Iterator[list[tuple[str, str]]]:
+    """One at least."""
+    remaining = iter(pairs)
+    yield list(islice(remaining, size))
+    yield from iter(lambda: list(islice(remaining, size)), [])
+
+
+def _read(response: HTTPResponse) -> bytes:
+    with _on_the_wire():
+        return response.read()
+
+
+def _arrow(response: HTTPResponse) -> pa.Table:
+    with _on_the_wire():
+        return pa.ipc.open_stream(response.read()).read_all()
 
 
 def _decode(kind: type[T], response: HTTPResponse) -> T:

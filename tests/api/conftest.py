@@ -79,7 +79,9 @@ def maps(tmp_path_factory):
     """Two rounds. In the second, the path to prefix 1 has moved from router 6 to router 7."""
     root = tmp_path_factory.mktemp("maps")
     for version, moved in (1, 6), (2, 7):
-        sketch = Sketch(prefixes=3, vantages=2, inventory={'<b>"core': [2], "spare": [99]})
+        sketch = Sketch(
+            prefixes=3, vantages=2, inventory={'<b>"core': [2], "spare": [99]}, asns=[64500, 0, 0]
+        )
         sketch.route(0, 0, [1, 2, None, 4, 5])
         sketch.probe(0, 0, [1, 3], flow=1)
         sketch.route(0, 1, [1, 2, moved, 8])

@@ -39,10 +39,19 @@ def test_a_reader_reads_everything_and_cannot_trace(remote, credentials, tmp_pat
     assert not any("PRIVATE" in path.read_text() for path in reader.iterdir())
     client = Client(remote, reader)
     assert client.download(tmp_path / "map") == 2
+    assert len(client.paths([("v0", "2001:db8:1::1")])) == client.drain(["spare"]).exact == 1
     with pytest.raises(InputError, match=r"api\.token"):
         client.trace("v0", "2001:db8:1::1")
     status = "-m", "hopfleet", "status", "--json", f"--api={remote}", f"--credentials={reader}"
     assert json.loads(subprocess.check_output([sys.executable, *status]))["round"]["number"] == 3
+
+
+def test_a_posted_question_needs_a_token_wherever_reading_does(url):
+    asked = "/v1/maps/2/paths", b'{"pairs": []}'
+    assert [fetch(url, *asked).status, fetch(url, *asked, Host="other.example").status] == [
+        200,
+        401,
+    ]
 
 
 def test_nor_on_loopback(url, credentials):

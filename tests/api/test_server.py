@@ -57,7 +57,8 @@ def test_every_described_operation_answers_as_described(url, credentials):
     description = json.loads(fetch(url, "/v1/openapi.json").body)
     assert len(description["paths"]) == len(routes.ROUTES)
     values = {"version": 2, "name": "manifest.json", "vantage": "v0", "target": prefix(0)}
-    values |= {"router": ip(2), "near": ip(1), "far": ip(2)}
+    values |= {"router": ip(2), "near": ip(1), "far": ip(2), "asn": 64500}
+    pairs, drained = {"pairs": [["v0", prefix(1)]]}, {"routers": [ip(2)], "links": [[ip(2), ip(7)]]}
     for path, operations in description["paths"].items():
         ((method, operation),) = operations.items()
         parameters = operation["parameters"]
@@ -68,7 +69,8 @@ def test_every_described_operation_answers_as_described(url, credentials):
             if p["in"] == "query"
         }
         route = f"{path.format(**values)}?{urlencode(query)}"
-        body = TRACE if method == "post" else None
+        question = json.dumps(drained if "drain" in path else pairs).encode()
+        body = None if method == "get" else TRACE if "traces" in path else question
         response = fetch(url, route, body, Authorization=bearer(credentials))
         assert response.status == 200, (route, response.body)
         assert response.headers["Map-Version"] == ("2" if "{version}" in path else None)

@@ -48,11 +48,12 @@ def test_pairs_are_answered_in_order(run, tmp_path):
 def test_one_path_reads_like_a_traceroute(run):
     assert run("path", "--vantage", "v0", "2001:db8:1::5").splitlines() == [
         "v0 to 2001:db8:1::/48 (AS64500): traced, nothing answers after the last hop",
-        "   1  2001:db8:aaaa::1               1.1 ms  measured",
-        "   2  *                                      silent",
-        "   3  2001:db8:aaaa::2  [core] 1     3.3 ms  measured",
+        "   1  2001:db8:aaaa::1                        1.1 ms  measured",
+        "   2  *                                               silent",
+        "   3  2001:db8:aaaa::2  [core] 1              3.3 ms  measured",
         "  or  2001:db8:aaaa::7",
-        "   4  2001:db8:aaaa::3               4.4 ms  measured",
+        "   4  2001:db8:aaaa::3            AS64500     4.4 ms  measured",
+        "AS path: 64500",
         "basis: single (only one vantage is known to end at the last hop)",
     ]
     explained = run("path", "--vantage", "v0", prefix(1), "--explain")
@@ -128,8 +129,8 @@ def test_diff_and_export(run, tmp_path):
     later.build(tmp_path / "later", version=2)
     line = ["diff", str(tmp_path / "map"), str(tmp_path / "later")]
     result = CliRunner().invoke(app, line)
-    assert f"to 1 prefix\n  {ip(2)} ([core] 1)  > {ip(3)}\n" in result.output
-    assert f"was {ip(3)}, now {ip(4)}" in result.output
+    assert f"to 1 prefix\n  {ip(2)} ([core] 1)  > {ip(3)} (AS64500)\n" in result.output
+    assert f"was {ip(3)} (AS64500), now {ip(4)}" in result.output
     assert f"hop 4 toward {prefix(0)} was answered by {ip(3)}, and now by {ip(4)}" in result.output
     assert "0 of 1 path changed" in CliRunner().invoke(app, [*line, "--vantage=v1"]).output
     history = run("history", "--map", tmp_path / "later", "--vantage=v0", prefix(0)).splitlines()

@@ -125,7 +125,13 @@ def test_csv_keeps_names_from_running_as_formulas(exported):
     def read(table):
         return list(csv.DictReader(exported("csv", table=table).read_text("utf-8").splitlines()))
 
-    assert read("interfaces")[1] == {"address": ip(4), "router": "'" + NAME, "replies": "1"}
+    assert read("interfaces")[1] == {
+        "address": ip(4),
+        "router": "'" + NAME,
+        "replies": "1",
+        "asn": "64500",
+        "router_asn": "64500",
+    }
     assert [row["mpls_labels"] for row in read("hops")][:2] == ["1000 17", ""]
     assert [row["gap"] for row in read("links")] == ["1", "0", "0"]
 

@@ -36,8 +36,7 @@ class Access:
             self.tls = tls_context(coordinator_file(credentials), server=True)
             self.tls.verify_mode = ssl.CERT_NONE
 
-    def check(self, request: web.Request) -> None:
-        reading = request.method in ("GET", "HEAD")
+    def check(self, request: web.Request, reading: bool) -> None:
         # The Host test keeps out a web page that points its own name at loopback.
         if reading and not self.tls and is_loopback(_named_host(request)):
             return

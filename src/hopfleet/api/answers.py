@@ -1,8 +1,15 @@
 """The API's own JSON. The answers to questions about a map are in `maps.answers`."""
 
+from typing import Annotated
+
 import msgspec
+from msgspec import Meta
 
 VERSION_HEADER, ID_HEADER = "Map-Version", "Map-Id"  # on every answer that comes from a map
+
+STUDY_TIMEOUT_S = 1800.0  # for a question that goes through all paths of a large map
+# In one request or answer.
+MAX_PATHS, MAX_COMPARED, MAX_STRANDED = 20_000, 250_000, 1_000_000
 
 
 class Problem(msgspec.Struct):
@@ -30,6 +37,19 @@ class Names(msgspec.Struct):
     routers: list[str]  # of the inventory
     prefixes: list[str]  # one page of the targets
     prefix_count: int
+
+
+class PathsRequest(msgspec.Struct, forbid_unknown_fields=True):
+    pairs: Annotated[list[tuple[str, str]], Meta(max_length=MAX_PATHS)]  # vantage and prefix
+
+
+class ChangesRequest(msgspec.Struct, forbid_unknown_fields=True):
+    pairs: Annotated[list[tuple[str, str]], Meta(max_length=MAX_COMPARED)]
+
+
+class DrainRequest(msgspec.Struct, forbid_unknown_fields=True):
+    routers: tuple[str, ...] = ()
+    links: tuple[tuple[str, str], ...] = ()  # near and far
 
 
 class TraceRequest(msgspec.Struct, forbid_unknown_fields=True):

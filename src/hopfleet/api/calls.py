@@ -17,6 +17,7 @@ T = TypeVar("T")
 Handler: TypeAlias = Callable[..., Awaitable[Any]]
 
 TIMEOUT_S = 120.0  # a map may first have to be fetched from another replica
+MAX_QUESTION_BYTES = 1 << 26
 
 
 @dataclass
@@ -58,12 +59,15 @@ class Route:
             for p in parameters
             if p.name != "body"
         ]
+        self.only_reads = method == "GET" or path.startswith("/v1/maps/")  # a map never changes
         self.query = msgspec.defstruct("Query", fields)
 
     async def arguments(self, request: web.Request) -> dict[str, Any]:
         try:
             query = msgspec.convert(dict(request.query), self.query, strict=False)
             arguments = msgspec.structs.asdict(query)
+            if self.body and self.only_reads:
+                request = request.clone(client_max_size=MAX_QUESTION_BYTES)
             if self.body:
                 arguments["body"] = msgspec.json.decode(await request.read(), type=self.body)
         except (msgspec.DecodeError, UnicodeError) as error:

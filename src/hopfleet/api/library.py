@@ -14,7 +14,7 @@ from hopfleet.api.backend import Backend
 from hopfleet.core.errors import HopfleetError
 from hopfleet.maps.checksums import stamp
 from hopfleet.maps.contents import check_files
-from hopfleet.maps.manifest import ID_DIGITS, Manifest, read_manifest
+from hopfleet.maps.manifest import ID_DIGITS, Manifest, baseline_among, read_manifest
 from hopfleet.maps.reader import Map
 from hopfleet.store import NotKept
 
@@ -93,16 +93,12 @@ class Library:
             return read_manifest(directory)
 
     async def before(self, version: int) -> int:
-        """The map to compare one with. Beside an outage's empty map nothing would differ, and a
-        cancelled one hides the changes in all that it lacks."""
-        cancelled = []
-        for earlier in reversed(await self.versions()):
-            if earlier < version and not (manifest := await self.manifest(earlier)).is_empty:
-                if not manifest.cancelled:
-                    return earlier
-                cancelled.append(earlier)
-        if cancelled:
-            return cancelled[0]
+        earlier: list[Manifest] = []
+        for each in reversed(await self.versions()):
+            if each < version and not any(manifest.is_baseline for manifest in earlier):
+                earlier.append(await self.manifest(each))
+        if baseline := baseline_among(earlier):
+            return baseline.version
         raise web.HTTPNotFound(reason=f"no map before map {version} is kept")
 
     async def check(self, directory: Path, name: str) -> None:
@@ -122,6 +118,11 @@ class Library:
         answer is kept."""
         async with self._opened(versions) as opened:
             return cast(T, await self._slow.run(lambda: self._kept(question, opened, arguments)))
+
+    async def work_through(self, question: Callable[..., T], versions: Sequence[int]) -> T:
+        """`question(*maps)`, for one that takes seconds, and whose answer is too large to keep."""
+        async with self._opened(versions) as opened:
+            return cast(T, await self._slow.run(lambda: self._work_out(question, opened, ())))
 
     async def leaf_through(
         self, question: Callable[..., T], versions: Sequence[int], *arguments: object

@@ -55,7 +55,7 @@ def _operation(route: Route, components: dict[str, Any]) -> dict[str, Any]:
         "operationId": route.handler.__name__,
         "summary": route.handler.__doc__,
         "parameters": in_path + in_query,
-        "security": [{}, *token] if route.method == "GET" else token,
+        "security": [{}, *token] if route.only_reads else token,
         "responses": {
             "200": {"description": "The answer.", "content": content(route.answer)},
             "default": {"description": "Why there is none.", "content": content(Problem)},

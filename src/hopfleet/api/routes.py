@@ -3,16 +3,19 @@
 import asyncio
 from collections.abc import Sequence
 from contextlib import AsyncExitStack
+from io import BytesIO
 from itertools import compress
 from pathlib import Path
-from typing import Annotated, TypeAlias
+from typing import Annotated, Literal, TypeAlias
 
 import numpy as np
+import pyarrow as pa
 from aiohttp import web
 from aiohttp.abc import AbstractStreamWriter
 from msgspec import Meta
 
 from hopfleet.api import answers, metrics
+from hopfleet.api.answers import STUDY_TIMEOUT_S
 from hopfleet.api.calls import Call, Routes
 from hopfleet.api.library import LOOKUP_TIMEOUT_S
 from hopfleet.api.live import live_trace
@@ -20,25 +23,35 @@ from hopfleet.core import addresses
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Router, Vantage
 from hopfleet.core.status import FleetStatus
+from hopfleet.inputs import parse_pairs
+from hopfleet.inputs.fields import MAX_ASN
 from hopfleet.inputs.targets import UNROUTABLE
 from hopfleet.maps import questions, traffic
 from hopfleet.maps.answers import (
+    AutonomousSystem,
     DetailedRoute,
     Diff,
+    Drain,
     Neighbourhood,
+    Overview,
+    PairChanges,
     PathHistory,
     Traffic,
     Unfinished,
     UnseenRouter,
     Watched,
 )
+from hopfleet.maps.ases import autonomous_system
+from hopfleet.maps.bulk import json_lines, path_table
 from hopfleet.maps.changes.history import path_history
 from hopfleet.maps.changes.scope import Only
 from hopfleet.maps.contents import map_files
-from hopfleet.maps.diff import diff
+from hopfleet.maps.diff import diff, pair_changes
 from hopfleet.maps.explain import detailed_route
+from hopfleet.maps.inference.engine import Pairs
 from hopfleet.maps.listing import matching_names, matching_prefixes
 from hopfleet.maps.manifest import Manifest
+from hopfleet.maps.overview import overview
 from hopfleet.maps.reader import Map
 
 MAX_ROWS = 10_000
@@ -51,6 +64,11 @@ Offset: TypeAlias = Annotated[int, Meta(ge=0, lt=1 << 32, description="Rows to s
 Match: TypeAlias = Annotated[str, Meta(description="List only the names that hold this text.")]
 Target: TypeAlias = Annotated[str, Meta(description="An address or a prefix.")]
 RouterName: TypeAlias = Annotated[str, Meta(description="An inventory name, or any address of it.")]
+Subject: TypeAlias = Annotated[str, Meta(description="A router, an AS such as AS1, or a block.")]
+Exact: TypeAlias = Annotated[bool, Meta(description="Never sample, however large the map.")]
+Since: TypeAlias = Annotated[
+    int, Meta(ge=0, description="The other map; 0 for the last whole one.")
+]
 
 
 ROUTES = Routes()
@@ -140,6 +158,27 @@ async def path(
     return await call.ask(detailed_route, vantage, target, explain)
 
 
+@route(f"{_MAP}/paths", method="POST")
+async def paths(
+    call: Call, body: answers.PathsRequest, format: Literal["arrow", "json"] = "arrow"
+) -> web.StreamResponse:
+    """Many pairs' paths, in order: an Arrow stream, or the lines of `path --pairs --json`."""
+
+    def question(map_: Map) -> web.Response:
+        ids = map_.pair_ids(parse_pairs(body.pairs))
+        if format == "arrow":
+            return _arrow(path_table(map_, Pairs(*ids)))
+        return web.Response(body=b"".join(json_lines(map_, *ids)), content_type="application/jsonl")
+
+    return await call.library.work_through(question, [await call.version()])
+
+
+def _arrow(table: pa.Table) -> web.Response:
+    with pa.ipc.new_stream(sink := BytesIO(), table.schema) as stream:
+        stream.write_table(table)
+    return web.Response(body=sink.getvalue(), content_type="application/vnd.apache.arrow.stream")
+
+
 @route(f"{_MAP}/path/history")
 async def path_versions(
     call: Call,
@@ -159,43 +198,102 @@ async def neighbourhood(call: Call, router: RouterName) -> Neighbourhood:
     return await call.ask(questions.neighbourhood, router)
 
 
-@route(f"{_MAP}/crossing/router")
+@route(f"{_MAP}/crossing/router", timeout_s=STUDY_TIMEOUT_S)
 async def router_crossing(
-    call: Call, router: RouterName, match: Match = "", limit: Limit = 100, offset: Offset = 0
-) -> Traffic:
-    """The vantages and prefixes with a branch across a router, and those with no other."""
-    counts = await call.study(traffic.count_router, router)
-    return await call.ask(traffic.listed, router, counts, limit, offset, match)
-
-
-@route(f"{_MAP}/crossing/link")
-async def link_crossing(
     call: Call,
-    near: RouterName,
-    far: RouterName,
+    router: Subject,
     match: Match = "",
     limit: Limit = 100,
     offset: Offset = 0,
+    exact: Exact = False,
+) -> Traffic:
+    """The vantages and prefixes with a branch across a router, and those with no other."""
+    counts = await call.study(traffic.count_router, router, exact)
+    return await call.ask(traffic.listed, router, counts, limit, offset, match)
+
+
+@route(f"{_MAP}/crossing/link", timeout_s=STUDY_TIMEOUT_S)
+async def link_crossing(
+    call: Call,
+    near: Subject,
+    far: Subject,
+    match: Match = "",
+    limit: Limit = 100,
+    offset: Offset = 0,
+    exact: Exact = False,
 ) -> Traffic:
     """The vantages and prefixes with a branch across a link, and those with no other."""
-    counts = await call.study(traffic.count_link, near, far)
+    counts = await call.study(traffic.count_link, near, far, exact)
     return await call.ask(traffic.listed, f"{near} <> {far}", counts, limit, offset, match)
+
+
+@route(f"{_MAP}/drain", method="POST", timeout_s=STUDY_TIMEOUT_S)
+async def drain(call: Call, body: answers.DrainRequest, limit: Limit = 100) -> Drain:
+    """What draining several routers and links at once would touch, exactly."""
+    counts = await call.study(traffic.count_all, body.routers, body.links, True)
+    return await call.ask(traffic.listed_drain, body.routers, body.links, counts, limit)
+
+
+@route(f"{_MAP}/drain/pairs", method="POST", timeout_s=STUDY_TIMEOUT_S)
+async def stranded(
+    call: Call, body: answers.DrainRequest, offset: Annotated[int, Meta(ge=0, lt=1 << 48)] = 0
+) -> web.StreamResponse:
+    """The pairs that have no other known way then, a million at a time, as an Arrow stream."""
+    counts = await call.study(traffic.count_all, body.routers, body.links, True)
+    return await call.ask(
+        lambda map_: _arrow(traffic.stranded(map_, counts, answers.MAX_STRANDED, offset))
+    )
+
+
+@route(f"{_MAP}/as", timeout_s=STUDY_TIMEOUT_S)
+async def one_as(
+    call: Call,
+    asn: Annotated[int, Meta(ge=0, le=MAX_ASN)],
+    limit: Limit = 100,
+    offset: Offset = 0,
+    exact: Exact = False,
+) -> AutonomousSystem:
+    """An AS's neighbours, the links to and from each, and the paths across those."""
+    return await call.study(autonomous_system, asn, limit, offset, exact)
+
+
+@route(f"{_MAP}/overview")
+async def at_a_glance(call: Call, limit: Annotated[int, Meta(ge=0, le=500)] = 40) -> Overview:
+    """The busiest ASes and routers, and the links among them."""
+    return await call.study(overview, limit)
 
 
 @route(f"{_MAP}/diff")
 async def changes(
     call: Call,
-    since: Annotated[int, Meta(ge=0, description="The other map; 0 for the last whole one.")] = 0,
+    since: Since = 0,
     vantage: Annotated[str, Meta(description="Only this vantage's paths.")] = "",
     target: Annotated[str, Meta(description="Only the targets in or around this prefix.")] = "",
-    router: Annotated[str, Meta(description="Only what touches this router.")] = "",
+    router: Annotated[str, Meta(description="Only what touches this router, AS or block.")] = "",
+    far: Annotated[str, Meta(description="And then only its links with this one.")] = "",
     limit: Limit = 100,
     offset: Offset = 0,
 ) -> Diff:
     """What changed since an earlier map."""
+    only = Only(vantage, target, router, far)
+    return await call.library.study(diff, await _two_maps(call, since), limit, offset, only)
+
+
+@route(f"{_MAP}/diff/pairs", method="POST")
+async def changed_pairs(
+    call: Call, body: answers.ChangesRequest, since: Since = 0
+) -> list[PairChanges]:
+    """How each of some pairs has changed since an earlier map."""
+
+    def question(old: Map, new: Map) -> list[PairChanges]:
+        return list(pair_changes(old, new, parse_pairs(body.pairs)))
+
+    return await call.library.work_through(question, await _two_maps(call, since))
+
+
+async def _two_maps(call: Call, since: int) -> list[int]:
     library, version = call.library, await call.version()
-    since = await (library.resolve(str(since)) if since else library.before(version))
-    return await library.study(diff, [since, version], limit, offset, Only(vantage, target, router))
+    return [await (library.resolve(str(since)) if since else library.before(version)), version]
 
 
 @route(f"{_MAP}/unfinished")

@@ -75,12 +75,15 @@ class _Server:
         self.backend, self.access = backend, access
         self.library, self.recorder = Library(backend), Recorder()
         self.idle = IdleConnections()
+        self._questions: set[web.AbstractRoute] = set()
 
     def app(self) -> web.Application:
         app = web.Application(middlewares=[self._guard], client_max_size=MAX_BODY_BYTES)
         for route in ROUTES:
             for method in ("GET", "HEAD") if route.method == "GET" else (route.method,):
-                app.router.add_route(method, route.path, partial(self._answer, route))
+                added = app.router.add_route(method, route.path, partial(self._answer, route))
+                if route.only_reads:
+                    self._questions.add(added)
         app.router.add_get("/v1/openapi.json", _description)
         app.router.add_get("/", _index)
         app.router.add_static("/page", PAGE)
@@ -103,7 +106,8 @@ class _Server:
     async def _guard(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         self.idle.answering(request)
         try:
-            self.access.check(request)
+            is_question = request.match_info.route in self._questions
+            self.access.check(request, reading=is_question or request.method in ("GET", "HEAD"))
             return await handler(request)
         except _PROBLEMS as error:
             return _problem(error)

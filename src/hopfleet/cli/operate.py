@@ -3,11 +3,12 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Literal, NamedTuple
+from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
 from hopfleet.cli.options import AsJson, ConfigFile, Coordinators, Credentials, SavedStateDir, show
+from hopfleet.cli.sources import Apis, Source, find_fleet
 from hopfleet.core.errors import InputError
 
 if TYPE_CHECKING:
@@ -20,36 +21,6 @@ app = typer.Typer()
 State = Annotated[
     Path | None, typer.Option(metavar="DIR", help="The --state of a running `hopfleet map`.")
 ]
-Apis = Annotated[
-    list[str] | None, typer.Option(metavar="URL", help="A replica's API. Repeat it for each.")
-]
-
-
-class _Fleet(NamedTuple):
-    """Where a running fleet is."""
-
-    coordinators: list[str]
-    apis: list[str]
-    credentials: Path
-
-
-def _find(config: Path | None, state: Path | None, otherwise: str) -> _Fleet:
-    from hopfleet.api.access import api_url
-    from hopfleet.coordinator.config import read_config
-    from hopfleet.fleet.one_round import CREDENTIALS, running_processes
-
-    if state:
-        running = [(each.role, each.listen) for each in running_processes(state) if each.listen]
-        if not running:
-            raise InputError(f"no `hopfleet map` is running on {state}")
-        coordinators = [listen for role, listen in running if role == "coordinator"]
-        apis = [api_url(listen) for role, listen in running if role == "api"]
-        return _Fleet(coordinators, apis, state / CREDENTIALS)
-    if config:
-        fleet = read_config(config)
-        apis = [api_url(each.api, each.address) for each in fleet.replicas if each.api]
-        return _Fleet(fleet.addresses, apis, fleet.credentials)
-    raise InputError(f"name the fleet with --config, --state, or {otherwise} and --credentials")
 
 
 def _operator(
@@ -58,7 +29,7 @@ def _operator(
     from hopfleet.coordinator.operator import Operator
 
     if not (addresses and credentials):
-        fleet = _find(config, state, "--coordinator")
+        fleet = find_fleet(config, state, "--coordinator")
         addresses, credentials = addresses or fleet.coordinators, credentials or fleet.credentials
     return Operator(addresses, credentials)
 
@@ -84,14 +55,14 @@ def status(
     from hopfleet.net import operator_file
 
     if not (api or coordinator or identities):
-        found = _find(config, state, "--coordinator")
+        found = find_fleet(config, state, "--coordinator")
         credentials = credentials or found.credentials
         api = None if operator_file(credentials).exists() else found.apis
     if api:
         if identities:
             raise InputError("--identities needs an operator's credentials, and not --api")
         if not credentials and (config or state):
-            credentials = _find(config, state, "--api").credentials
+            credentials = find_fleet(config, state, "--api").credentials
         return show([Client(api, credentials).status()], as_json, render.status)
     fleet = _operator(config, state, coordinator, credentials)
     if identities:
@@ -179,7 +150,7 @@ def trace(
     from hopfleet.client import Client
 
     if not (api and credentials):
-        fleet = _find(config, state, "--api")
+        fleet = find_fleet(config, state, "--api")
         api, credentials = api or fleet.apis, credentials or fleet.credentials
     if not api:
         raise InputError("a live trace goes through the HTTP API, and this fleet serves none")
@@ -205,28 +176,20 @@ def fetch(
     """Copy one of a fleet's kept maps: from its API, or from its state directory."""
     import shutil
 
-    from hopfleet.api.backend import latest_kept
-    from hopfleet.client import Client
-    from hopfleet.coordinator.config import kept_maps
     from hopfleet.core.staging import new_directory
     from hopfleet.maps.contents import check_files, map_files
+    from hopfleet.maps.manifest import read_manifest
 
-    if state and not api:
-        kept = kept_maps(state)
-        if not version and (latest := latest_kept(kept)):
-            version = latest.version
-        if not version:
-            raise InputError(f"{state} has no map yet")
+    source = Source(None, None if api else state, config, api, credentials, version)
+    if not (state or config or api):
+        raise InputError("name the fleet with --config, --state, or --api and --credentials")
+    if source.client:
+        version = source.client.download(out, version)
+    else:
         with new_directory(out) as copy:
-            for name, path in map_files(kept.directory(version)).items():
+            for name, path in map_files(source.directory).items():
                 (copy / name).parent.mkdir(parents=True, exist_ok=True)
                 shutil.copyfile(path, copy / name)
             check_files(copy)
-    else:
-        if not api:
-            fleet = _find(config, None, "--api")
-            api, credentials = fleet.apis, credentials or fleet.credentials
-        if not api:
-            raise InputError("this fleet serves no API; give a replica's data directory as --state")
-        version = Client(api, credentials).download(out, version)
+            version = read_manifest(copy).version
     print(f"Map {version} is in {out}.")

@@ -150,6 +150,7 @@ class _Run:
             "targets": self._directory / "targets.csv",
             "vantages": self._directory / "vantages.csv",
             "routers": self._directory / "routers.csv" if scenario.inventory else None,
+            "origins": self._directory / "origins.csv" if scenario.network.routing_table else None,
             "rate": scenario.network.shape.rate,
             "burst": scenario.network.shape.burst,
             "api": self._api,

@@ -45,6 +45,7 @@ class Interface(msgspec.Struct):
     router: str  # its inventory name, or else its lowest address
     name: str | None  # in the inventory
     asn: int | None  # its origin in the round's routing table, or else among the targets
+    router_asn: int | None = None  # the AS that operates its router, as inferred
 
 
 class Measurement(msgspec.Struct):
@@ -93,6 +94,7 @@ class DetailedRoute(msgspec.Struct):
     basis: str | None = None  # what the prefix's last hop rests on
     candidates: list[str] = []  # for it, where two readings fit
     slowest_hop: int | None = None  # the one whose link adds the most delay
+    as_path: list[int] = []  # along the first address of each hop, and then the prefix's origin
 
 
 class Link(msgspec.Struct):
@@ -146,6 +148,75 @@ class Traffic(Users):
     sole: Users  # those of them with no other known branch
     way_round: WayRound
     reverse: int = 0  # those that cross a link only from its far end to its near one
+
+
+class Pair(msgspec.Struct):
+    vantage: str
+    prefix: str
+
+
+class Drain(Traffic):
+    """The same for several routers and links at once. A way round must avoid them all."""
+
+    stranded: list[Pair] = []  # the sole pairs, by prefix
+
+
+class BorderLink(msgspec.Struct):
+    link: Link
+    pairs: int
+
+
+class Border(msgspec.Struct):
+    """The links from one AS to another."""
+
+    pairs: int  # with a branch across any
+    link_count: int
+    links: list[BorderLink]  # busiest first
+
+
+class AsNeighbour(msgspec.Struct):
+    asn: int | None  # null for routers of no known AS
+    pairs: int  # in either direction
+    exits: Border
+    entrances: Border
+
+
+class AutonomousSystem(msgspec.Struct):
+    asn: int
+    routers: int
+    prefixes: int  # the targets that it originates
+    pairs: int  # with a branch through it, or into it
+    share: float  # of all pairs
+    exact: bool  # else pairs are estimated from a sample
+    neighbour_count: int
+    neighbours: list[AsNeighbour]  # busiest first
+
+
+class GraphNode(msgspec.Struct):
+    name: str  # as `crossing` takes it
+    asn: int | None
+    pairs: int
+
+
+class GraphEdge(msgspec.Struct):
+    """All links between two nodes, in both directions."""
+
+    a: str
+    b: str
+    pairs: int
+    delay_ms: float | None  # the longest that is known
+
+
+class Graph(msgspec.Struct):
+    nodes: list[GraphNode]  # busiest first
+    edges: list[GraphEdge]
+    exact: bool  # else pairs are estimated from a sample
+
+
+class Overview(msgspec.Struct):
+    pairs: int  # in the map
+    ases: Graph
+    routers: Graph
 
 
 class UnfinishedTarget(msgspec.Struct):

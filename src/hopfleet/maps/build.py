@@ -37,6 +37,7 @@ from hopfleet.maps.building.omissions import (
     withdraw_unsettled_ends,
 )
 from hopfleet.maps.building.own_results import OwnResults
+from hopfleet.maps.building.owners import find_owners
 from hopfleet.maps.building.selection import Selection, select
 from hopfleet.maps.building.shortfalls import withdraw_short_ends
 from hopfleet.maps.building.targets import withdraw_proxied_arrivals, withdraw_replies_past_targets
@@ -46,6 +47,7 @@ from hopfleet.maps.inventory import with_listed_locals
 from hopfleet.maps.labels import Labels, ending_word, is_traced, tracing_vantage, words
 from hopfleet.maps.limits import write_limits
 from hopfleet.maps.manifest import FORMAT, Manifest, new_id, write_manifest
+from hopfleet.maps.origins import Announcements
 from hopfleet.maps.spelling import prefix_column
 from hopfleet.topology.ends import Basis
 
@@ -99,16 +101,20 @@ def build(
             ix.write_fleet(out_dir, job)
             ix.write_index(out_dir, bare, pool)
             write_limits(out_dir, found["limits"])
-            tables = _write_tables(out_dir, bare, book, labels, job, cancelled)
+            tables = _write_tables(out_dir, bare, book, labels, cancelled)
             drafted()
             return tables
 
         def write_rest() -> int:
             drafting.result()
-            ix.write_index(out_dir, index, pool, written=bare)
+            owners = ix.Owners(announced.result(), find_owners(index, announcements))
+            ix.write_index(out_dir, replace(index, owners=owners), pool, written=bare)
+            _write_interfaces(out_dir, interfaces, index.addresses.seen, owners)
             return write_checksums(out_dir, pool)
 
-        drafting = aside.submit(write_draft)
+        drafting, announcements = aside.submit(write_draft), Announcements(bare, job.origins)
+        announced = aside.submit(lambda: announcements.of_interfaces)
+        interfaces = _interfaces(with_listed_locals(bare.addresses, job.inventory), book, job)
         index = with_branches(bare, identity, pool)
         if job.settings.protocol == "tcp":
             index = withdraw_proxied_arrivals(index)
@@ -133,8 +139,8 @@ def build(
         targets=len(job.targets),
         traced=int(is_traced(index.prefixes.ending).sum()),
         links=len(tables["links"]),
-        interfaces=len(tables["interfaces"]),
-        routers=len(tables["interfaces"]["router"].unique()),
+        interfaces=len(interfaces),
+        routers=len(interfaces["router"].unique()),
         estimate=quality,
         missing=missing,
         checksum=checksum,
@@ -210,11 +216,10 @@ def _index(
 
 
 def _write_tables(
-    out_dir: Path, index: ix.Index, book: AddressBook, labels: Labels, job: Job, cancelled: bool
+    out_dir: Path, index: ix.Index, book: AddressBook, labels: Labels, cancelled: bool
 ) -> dict[str, pa.Table]:
     tables = {
         "destinations": _destinations(index, book, labels, cancelled),
-        "interfaces": _interfaces(with_listed_locals(index.addresses, job.inventory), book, job),
         **_links(index.links, index.delays, book),
     }
     for name, table in tables.items():
@@ -262,6 +267,12 @@ def _interfaces(addresses: ix.Addresses, book: AddressBook, job: Job) -> pa.Tabl
             "replies": addresses.replies[seen].astype(np.int64),
         }
     )
+
+
+def _write_interfaces(out_dir: Path, table: pa.Table, seen: Array, owners: ix.Owners) -> None:
+    for name, column in ("asn", owners.origin), ("router_asn", owners.asn):
+        table = table.append_column(name, pa.array(column[seen], pa.int64(), column[seen] == 0))
+    pq.write_table(table, out_dir / "interfaces.parquet", compression="zstd")
 
 
 def _links(links: ix.Links, delays: ix.Delays, book: AddressBook) -> dict[str, pa.Table]:

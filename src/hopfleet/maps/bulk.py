@@ -17,22 +17,25 @@ from hopfleet.maps.spelling import prefix_column
 
 def path_table(map_: Map, pairs: Pairs) -> pa.Table:
     """A row for each pair. One without its own results stands for its class, and has no prefix."""
-    path_ends, hops, evidence, hop_ends, ids = engine_of(map_.index).hops(pairs)
+    path_ends, hops, evidence, hop_ends, listed = engine_of(map_.index).hops(pairs)
     count = len(pairs.prefixes)
-    addresses = map_.address_texts.take(np.frombuffer(ids, np.int32))
+    ids, starts, firsts = np.frombuffer(listed, np.int32), _offsets(path_ends), _offsets(hop_ends)
     fields = {
         "hop": pa.array(np.frombuffer(hops, np.uint8), pa.int32()),
-        "addresses": pa.ListArray.from_arrays(_offsets(hop_ends), addresses),
+        "addresses": pa.ListArray.from_arrays(firsts, map_.address_texts.take(ids)),
         "evidence": pa.array(EVIDENCE).take(np.frombuffer(evidence, np.uint8)),
     }
     rows = pa.StructArray.from_arrays(list(fields.values()), list(fields))
+    named = np.flatnonzero(np.diff(firsts))
+    paths = np.arange(count).repeat(np.diff(starts))[named]
     keys = map_.index.prefixes.key[pairs.prefixes]
     return pa.table(
         {
             "map": pa.repeat(map_.manifest.version, count),
             "vantage": pa.array(list(map_.vantage_ids)).take(pairs.vantages),
             "prefix": prefix_column(keys) if pairs.with_own_results else pa.nulls(count, "string"),
-            "hops": pa.ListArray.from_arrays(_offsets(path_ends), rows),
+            "hops": pa.ListArray.from_arrays(starts, rows),
+            "as_path": map_.as_paths(paths, ids[firsts[named]], pairs.prefixes),
         }
     )
 

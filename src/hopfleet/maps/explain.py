@@ -27,7 +27,7 @@ def detailed_route(map_: Map, vantage: str, target: str, explain: bool = False) 
     paths = infer(index, np.array([source]), np.array([prefix]), published=True)
     (hops,) = hop_lists(map_, paths)
     cells = paths.cells[0, : len(hops)]
-    ids = np.concatenate([cells[cells >= 0], paths.branches])
+    ids = np.concatenate([named := cells[cells >= 0], paths.branches])
     interfaces = {interface.address: interface for interface in map_.interfaces(ids)}
     support = _support(index, source, prefix, cells)
     replies = index.replies
@@ -70,6 +70,7 @@ def detailed_route(map_: Map, vantage: str, target: str, explain: bool = False) 
         like=None if tree in (prefix, NONE) else map_.prefix_texts(np.array([tree]))[0],
         hops=details,
         slowest_hop=slowest_hop,
+        as_path=map_.as_paths(np.zeros_like(named), named, np.array([prefix]))[0].as_py(),
         borrowed=is_borrowed,
         basis=basis_words(index.bases.basis, np.array([prefix]))[0],
         candidates=map_.texts(candidates_of(index.bases, prefix)),

@@ -460,6 +460,14 @@ class Identities:
     host: Array = field(default_factory=_no_rows)  # of an identity; itself if it had none
 
 
+@dataclass(frozen=True)
+class Owners:
+    """By address."""
+
+    origin: Array = field(default_factory=_no_rows)  # that announces it, or 0
+    asn: Array = field(default_factory=_no_rows)  # that operates its router, or 0
+
+
 @dataclass(frozen=True, eq=False)
 class Index:
     addresses: Addresses
@@ -498,6 +506,7 @@ class Index:
     watched: Traces = field(default_factory=Traces)  # those, and the flows that their trees have
     watched_ends: WatchedEnds = field(default_factory=WatchedEnds)
     delays: Delays = field(default_factory=Delays)
+    owners: Owners = field(default_factory=Owners)
 
 
 _OPTIONAL = tuple(part.name for part in fields(Index) if part.default_factory is not MISSING)

@@ -77,6 +77,12 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
             msgspec.structs.force_setattr(self, "id", hashlib.sha256(facts).hexdigest()[:ID_DIGITS])
 
     @property
+    def is_baseline(self) -> bool:
+        """Beside an outage's empty map nothing would differ, and a cancelled one hides the changes
+        in all that it lacks."""
+        return not (self.is_empty or self.cancelled)
+
+    @property
     def is_empty(self) -> bool:
         """Whether an outage left it without a traced target. It then replaces no other map."""
         if self.cancelled:
@@ -98,6 +104,16 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
 
 def new_id() -> str:
     return secrets.token_hex(ID_DIGITS // 2)
+
+
+def baseline_among(earlier: Iterable[Manifest]) -> Manifest | None:
+    """The map to compare a later one with. The newest come first."""
+    cancelled = None
+    for manifest in earlier:
+        if manifest.is_baseline:
+            return manifest
+        cancelled = cancelled or (None if manifest.is_empty else manifest)
+    return cancelled
 
 
 def latest_of(manifests: Iterable[Manifest]) -> Manifest | None:

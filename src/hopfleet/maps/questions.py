@@ -57,10 +57,10 @@ def unfinished(
         if ending >= Ending.NO_REPLY
     }
     known = {*words.values(), ending_word(ix.NO_ENDING, not map_.manifest.cancelled)}
-    if reason is not None and reason not in known:
+    if reason and reason not in known:
         raise InputError(f"{reason!r} is not a reason; these are: {', '.join(sorted(known))}")
     counts = np.bincount(prefixes.ending, minlength=ix.NO_ENDING + 1)
-    wanted = [ending for ending, word in words.items() if reason in (None, word)]
+    wanted = [ending for ending, word in words.items() if reason in (None, "", word)]
     rows = np.flatnonzero(np.isin(prefixes.ending, wanted) & matching_prefixes(map_, match))
     shown = rows[offset : offset + limit]
     columns = (

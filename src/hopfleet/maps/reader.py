@@ -13,18 +13,31 @@ import pyarrow as pa
 from hopfleet.core import addresses
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Job, Prefix
-from hopfleet.core.prefix_table import KEY, PrefixTable, keys_of, prefix_keys
+from hopfleet.core.prefix_table import MASKS, PrefixTable, keys_of
 from hopfleet.inputs import PairList, parse_prefix
 from hopfleet.maps.answers import Interface, Link
-from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, octets, strings, texts
+from hopfleet.maps.arrays import (
+    NONE,
+    Array,
+    distinct,
+    find,
+    first_rows,
+    octets,
+    run_starts,
+    strings,
+    texts,
+)
 from hopfleet.maps.checksums import Damaged, MapFiles
 from hopfleet.maps.index import DOUBTS, pair_key, read_index
 from hopfleet.maps.inventory import with_listed_locals
 from hopfleet.maps.labels import prefix_texts
 from hopfleet.maps.manifest import holds, read_manifest
+from hopfleet.maps.origins import Announcements
 from hopfleet.maps.restore import restore
 from hopfleet.maps.sightings import link_key
 from hopfleet.maps.spelling import address_column
+
+FEW_ADDRESSES = 1000
 
 
 def _parsed(text: str) -> Prefix:
@@ -51,8 +64,7 @@ class Map:
         self.vantages, self.inventory = fleet.vantages, fleet.inventory
         self.settings, self.watched, self.withdrawn = fleet.settings, fleet.watched, fleet.withdrawn
         self._targets = PrefixTable(self.index.prefixes.key, self.index.prefixes.order)
-        routes = PrefixTable(np.frombuffer(fleet.origins.keys, KEY))
-        self._routes = routes, np.frombuffer(fleet.origins.asns, ">u4")
+        self.announcements = Announcements(self.index, fleet.origins)
         self.vantage_ids = {vantage.name: n for n, vantage in enumerate(self.vantages)}
 
     @contextmanager
@@ -196,22 +208,61 @@ class Map:
         delays = (column.to_pylist() for column in self.index.delays.known(rows).values())
         return list(map(Link, *ends, table.gap[rows].tolist(), doubts, *delays))
 
+    @property
+    def owners(self) -> Array:
+        """By interface, the AS that operates its router, or 0. Older maps know only its origin."""
+        stored = self.index.owners.asn
+        return stored if len(stored) else self.announcements.of_interfaces
+
     def asns(self, ids: Array) -> Array:
-        """By longest match in the routing table, or else among the targets. 0 when unknown."""
-        keys = prefix_keys(octets(self.index.addresses.address[ids]), 128)
-        asns = np.zeros(len(ids), np.uint32)
-        for table, origins in self._routes, (self._targets, self.index.prefixes.asn):
-            unknown = np.flatnonzero(asns == 0)
-            rows = table.longest(keys[unknown])
-            asns[unknown[rows != NONE]] = origins[rows[rows != NONE]]
-        return asns
+        """The origins of these addresses. For many it pays to have those of all interfaces."""
+        if len(ids) < FEW_ADDRESSES:
+            return self.announcements.of_addresses(ids)
+        stored = self.index.owners.origin
+        return np.asarray((stored if len(stored) else self.announcements.of_interfaces)[ids])
+
+    def operated_by(self, asn: int) -> Array:
+        """The interfaces of an AS's routers."""
+        ids = np.flatnonzero((self.owners == asn) & self.index.addresses.seen)
+        if not (asn and len(ids)):
+            raise InputError(f"map {self.manifest.version} has no router in AS{asn}")
+        return ids
+
+    def interfaces_in(self, block: str) -> Array:
+        table, prefix = self.index.addresses, _parsed(block)
+        ids = np.flatnonzero(
+            strings(octets(table.address) & MASKS[prefix.length]) == prefix.network
+        )
+        if not len(ids := ids[table.seen[ids]]):
+            raise InputError(f"map {self.manifest.version} has no interface in {block}")
+        return ids
+
+    def as_paths(self, paths: Array, addresses: Array, prefixes: Array) -> pa.Array:
+        """For each of the prefixes, the known origins of its path's addresses, and then its own."""
+        paths = np.append(paths, np.arange(len(prefixes)))
+        origins, asns = self.announcements.of_targets(prefixes), self.asns(addresses)
+        asns = np.append(np.where(asns == origins[paths[: len(asns)]], 0, asns), origins)
+        rows = run_starts(keys := pair_key(paths, asns))
+        rows = np.sort(rows[first_rows(keys[rows])])
+        rows = rows[asns[rows] > 0]
+        rows = rows[paths[rows].argsort(kind="stable")]
+        offsets = paths[rows].searchsorted(np.arange(len(prefixes) + 1))
+        return pa.ListArray.from_arrays(offsets, asns[rows].astype(np.int64))
 
     def interfaces(self, ids: Array) -> list[Interface]:
         table = self.index.addresses
         places = table.inventory[ids].tolist()
         names = [None if place == NONE else self.inventory[place].name for place in places]
-        columns = self.texts(ids), self.texts(table.router[ids]), names, self.asns(ids).tolist()
+        asns, stored = self.asns(ids), self.index.owners.asn
+        owners = stored[ids] if len(stored) else asns
+        columns = (
+            self.texts(ids),
+            self.texts(table.router[ids]),
+            names,
+            asns.tolist(),
+            owners.tolist(),
+        )
         return [
-            Interface(address, name or lowest, name, asn or None)
-            for address, lowest, name, asn in zip(*columns, strict=True)
+            Interface(address, name or lowest, name, asn or None, owner or None)
+            for address, lowest, name, asn, owner in zip(*columns, strict=True)
         ]

@@ -4,6 +4,7 @@ from collections.abc import Iterable, Iterator, Sequence, Sized
 
 from hopfleet.maps import answers
 
+_ESTIMATED = "Estimated from a sample of the paths; --exact counts them all."
 _NO_ADDRESS = {"silent": "*", "unknown": "?"}
 _SCOPES = {"prefix": "this prefix", "tree": "its tree", "other_trees": "other trees"}
 _ENDINGS = {
@@ -51,6 +52,11 @@ def table(rows: Iterable[Sequence[object]], indent: str = "  ") -> Iterator[str]
 
 def _as(number: int | None) -> str | None:
     return f"AS{number}" if number else None
+
+
+def _whose(interface: answers.Interface) -> str | None:
+    owner, origin = interface.router_asn or interface.asn, interface.asn
+    return _as(owner) if origin in (owner, None) else f"AS{owner} (address of AS{origin})"
 
 
 def milliseconds(rtt_ms: float | None) -> str | None:
@@ -112,6 +118,8 @@ def detailed_route(answer: answers.DetailedRoute, explain: bool) -> Iterator[str
         yield from (next(lines) for _ in block)
         if explain:
             yield from (f"        {reason}" for reason in _reasons(hop))
+    if answer.as_path:
+        yield f"AS path: {' '.join(map(str, answer.as_path))}"
     if answer.slowest_hop:
         delay = _one_way(answer.hops[answer.slowest_hop - 1].delay_ms)
         yield f"slowest link: to hop {answer.slowest_hop}, {delay or 'by an unknown amount'}"
@@ -124,9 +132,9 @@ def hop_rows(hop: answers.DetailedHop) -> Iterator[Sequence[object]]:
         return
     first, *others = hop.interfaces
     rtt = milliseconds(hop.rtt_ms)
-    yield f"{hop.hop:2}", first.address, first.name, _as(first.asn), rtt, _evidence(hop)
+    yield f"{hop.hop:2}", first.address, first.name, _whose(first), rtt, _evidence(hop)
     for branch in others:
-        yield "or", branch.address, branch.name, _as(branch.asn), None, None
+        yield "or", branch.address, branch.name, _whose(branch), None, None
 
 
 def _reasons(hop: answers.DetailedHop) -> Iterator[str]:
@@ -145,20 +153,17 @@ def _reasons(hop: answers.DetailedHop) -> Iterator[str]:
 
 
 def named(interface: answers.Interface) -> str:
-    notes = " ".join(filter(None, [interface.name, _as(interface.asn)]))
+    notes = " ".join(filter(None, [interface.name, _as(interface.router_asn or interface.asn)]))
     return f"{interface.address} ({notes})" if notes else interface.address
 
 
 def link_lines(links: Iterable[answers.Link]) -> Iterator[str]:
-    return table(
-        (
-            named(link.near),
-            "> " + "* > " * link.gap + named(link.far),
-            _one_way(link.delay_ms),
-            link.doubt,
-        )
-        for link in links
-    )
+    return table(map(_link_row, links))
+
+
+def _link_row(link: answers.Link) -> Sequence[object]:
+    far = "> " + "* > " * link.gap + named(link.far)
+    return named(link.near), far, _one_way(link.delay_ms), link.doubt
 
 
 def more(count: int, shown: Sized) -> Iterator[str]:
@@ -190,15 +195,41 @@ def traffic(answer: answers.Traffic) -> Iterator[str]:
             yield from more(count, shares)
     for heading, users in parts.items():
         yield f"{heading}: {about}{counted(users.pairs, 'path')}"
-    if not answer.exact:
-        yield "Estimated from a sample of the paths; --exact counts them all."
+    yield from [_ESTIMATED] * (not answer.exact)
+
+
+def drain(answer: answers.Drain) -> Iterator[str]:
+    yield from traffic(answer)
+    yield from ["pairs with no other known way"] * bool(answer.sole.pairs)
+    yield from table((pair.vantage, pair.prefix) for pair in answer.stranded)
+    yield from more(answer.sole.pairs, answer.stranded)
+
+
+def autonomous_system(answer: answers.AutonomousSystem) -> Iterator[str]:
+    def paths(count: int) -> str:
+        return "about " * (not answer.exact) + counted(count, "path")
+
+    targets = counted(answer.prefixes, "target")
+    yield f"AS{answer.asn}: {counted(answer.routers, 'router')}, origin of {targets}"
+    yield f"{paths(answer.pairs)}, {answer.share:.2%} of all"
+    yield counted(answer.neighbour_count, "neighbour")
+    for neighbour in answer.neighbours:
+        yield f"{_as(neighbour.asn) or 'of no known AS'}: {paths(neighbour.pairs)}"
+        for word, border in ("exit", neighbour.exits), ("entrance", neighbour.entrances):
+            if border.link_count:
+                yield f"  {counted(border.link_count, word)}: {paths(border.pairs)}"
+                rows = [(f"{each.pairs:,}", *_link_row(each.link)) for each in border.links]
+                yield from table(rows, indent="    ")
+                yield from (f"  {line}" for line in more(border.link_count, rows))
+    yield from more(answer.neighbour_count, answer.neighbours)
+    yield from [_ESTIMATED] * (not answer.exact)
 
 
 def neighbourhood(answer: answers.Neighbourhood) -> Iterator[str]:
     yield f"{answer.router}: {counted(answer.replies, 'reply', 'replies')}"
     yield f"last hop of {counted(answer.last_hop_of, 'prefix', 'prefixes')}"
     yield f"{counted(len(answer.interfaces), 'interface')} seen"
-    yield from table((each.address, _as(each.asn)) for each in answer.interfaces)
+    yield from table((each.address, _whose(each)) for each in answer.interfaces)
     for direction, links in (("in", answer.incoming), ("out", answer.outgoing)):
         yield f"{counted(len(links), 'link')} {direction}"
         yield from link_lines(links)

@@ -1,22 +1,31 @@
 """What a drain would touch: the vantages and prefixes with a branch across a router or a link."""
 
+from collections.abc import Sequence
+from typing import TypeAlias
+
 import numpy as np
+import pyarrow as pa
 from msgspec.structs import asdict
 
 from hopfleet.core.errors import InputError
-from hopfleet.maps import index as ix
-from hopfleet.maps.answers import Share, Traffic, Users, WayRound
+from hopfleet.maps.answers import Drain, Pair, Share, Traffic, Users, WayRound
 from hopfleet.maps.arrays import Array
+from hopfleet.maps.drains.naming import Names
 from hopfleet.maps.drains.subjects import ANY, REVERSE, SEEN_ROUND, SOLE, Part, Subject
 from hopfleet.maps.drains.usage import Counts, count
 from hopfleet.maps.listing import matching_names, matching_prefixes
 from hopfleet.maps.reader import Map
-from hopfleet.maps.wires import Wires
+from hopfleet.maps.spelling import prefix_column
+
+MAX_DRAINED = 1000
+
+Ends: TypeAlias = tuple[str, str]
 
 
 def through_router(
     map_: Map, name_or_address: str, limit: int = 100, exact: bool = False
 ) -> Traffic:
+    """Or through all routers of an AS, such as AS64500, or all interfaces in a block."""
     return listed(map_, name_or_address, count_router(map_, name_or_address, exact), limit)
 
 
@@ -26,40 +35,49 @@ def through_link(map_: Map, near: str, far: str, limit: int = 100, exact: bool =
     return listed(map_, f"{near} <> {far}", count_link(map_, near, far, exact), limit)
 
 
+def drain(
+    map_: Map, routers: Sequence[str] = (), links: Sequence[Ends] = (), limit: int = 100
+) -> Drain:
+    """Of all at once, and exact. They are named as for `through_router` and `through_link`."""
+    return listed_drain(map_, routers, links, count_all(map_, routers, links, True), limit)
+
+
 def count_router(map_: Map, name_or_address: str, exact: bool = False) -> Counts:
-    return count(
-        map_.index,
-        len(map_.vantages),
-        Subject(map_.index, [Part(_router(map_, name_or_address))]),
-        exact,
-    )
+    return count_all(map_, [name_or_address], [], exact)
 
 
 def count_link(map_: Map, near: str, far: str, exact: bool = False) -> Counts:
-    links, before = map_.index.links, _router(map_, near)
-    if any(router.name == far for router in map_.inventory):
-        after = _router(map_, far)
-    else:
-        after = np.array([map_.address_id(far)])
-    index = map_.index
-    wires = Wires(index, np.arange(len(links.far)), index.addresses.router)
-    back = wires.back(before, after)
-    if not ((np.isin(links.near, before) & np.isin(links.far, after)).any() or len(back)):
-        raise InputError(f"map {map_.manifest.version} has no link between {near} and {far}")
-    senders = np.flatnonzero(np.isin(wires.router, wires.router[links.near[back]]))
-    parts = Part(after, before), Part(links.far[back], senders, is_back=True)
-    return count(index, len(map_.vantages), Subject(index, parts), exact)
+    return count_all(map_, [], [(near, far)], exact)
 
 
-def users(map_: Map, addresses: Array) -> tuple[Array, Array]:
-    """The vantages and the prefixes of the pairs that cross any of the chosen addresses."""
-    counts = count(
-        map_.index,
-        len(map_.vantages),
-        Subject(map_.index, [Part(np.flatnonzero(addresses))]),
-        exact=False,
-    )
-    return np.flatnonzero(counts.by_vantage[ANY]), np.flatnonzero(counts.by_prefix[ANY])
+def count_all(map_: Map, routers: Sequence[str], links: Sequence[Ends], exact: bool) -> Counts:
+    if not 0 < len(routers) + len(links) <= MAX_DRAINED:
+        raise InputError(f"a drain takes from 1 to {MAX_DRAINED:,} routers and links")
+    names = Names(map_)
+    parts = [Part(names.addresses(name)) for name in routers]
+    parts += [part for ends in links for part in names.link(*ends)]
+    parts.sort(key=lambda part: part.is_back)
+    return count(map_.index, len(map_.vantages), Subject(map_.index, parts), exact)
+
+
+def listed_drain(
+    map_: Map, routers: Sequence[str], links: Sequence[Ends], counts: Counts, limit: int
+) -> Drain:
+    traffic = listed(map_, ", ".join([*routers, *map(" <> ".join, links)]), counts, limit)
+    pairs = [Pair(**row) for row in stranded(map_, counts, limit).to_pylist()]
+    return Drain(**asdict(traffic), stranded=pairs)
+
+
+def stranded(map_: Map, counts: Counts, limit: int, offset: int = 0) -> pa.Table:
+    """One page of the pairs with no other known way, from an exact count."""
+    assert counts.sole
+    prefixes = np.flatnonzero(counts.by_prefix[SOLE])
+    starts = np.append(0, counts.by_prefix[SOLE, prefixes].cumsum(dtype=np.int64))
+    first, last = starts.searchsorted([offset, offset + limit], "right") - 1
+    page = slice(offset - starts[first], offset - starts[first] + limit)
+    vantages, prefixes = (ids[page] for ids in counts.sole.toward(prefixes[first : last + 1]))
+    names = pa.array(list(map_.vantage_ids)).take(vantages)
+    return pa.table({"vantage": names, "prefix": prefix_column(map_.index.prefixes.key[prefixes])})
 
 
 def listed(
@@ -82,7 +100,7 @@ def listed(
     return Traffic(
         **asdict(some),
         subject=subject,
-        exact=counts.exact,
+        exact=counts.sole is not None,
         sole=sole,
         way_round=way_round,
         reverse=int(counts.by_vantage[REVERSE].sum()),
@@ -108,15 +126,6 @@ def users_of(
         vantages=[Share(map_.vantages[v].name, int(by_vantage[v])) for v in vantages[page]],
         prefixes=list(map(Share, map_.prefix_texts(shown), by_prefix[shown].tolist())),
     )
-
-
-def _router(map_: Map, name_or_address: str) -> Array:
-    """Its interfaces, and the other faces of those: a tree holds one face for all vantages."""
-    own = map_.index.addresses.router == map_.router_id(name_or_address)
-    held, shown = ix.low(map_.index.faces.key), map_.index.faces.face
-    own[held[own[shown]]] = True
-    own[shown[own[held]]] = True
-    return np.flatnonzero(own)
 
 
 def _busiest(pairs: Array, matching: Array | bool) -> Array:

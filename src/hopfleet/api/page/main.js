@@ -1,4 +1,5 @@
 import { about, get, isRefusal, isSame, Panel } from "./api.js";
+import { drawAs } from "./as.js";
 import { drawChanges } from "./changes.js";
 import { drawContents } from "./contents.js";
 import { byId, html, put, redraw, stat } from "./dom.js";
@@ -6,6 +7,7 @@ import { drawRound } from "./fleet.js";
 import { count, duration, moment, percent } from "./format.js";
 import { PAGE } from "./lists.js";
 import { drawChart, drawHottest } from "./load.js";
+import { drawOverview } from "./overview.js";
 import { drawPath } from "./path.js";
 import { followsLatest, go, place, remember } from "./place.js";
 import { drawRouter } from "./router.js";
@@ -18,8 +20,10 @@ const path = new Panel(byId("path"), drawPath);
 const router = new Panel(byId("router"), drawRouter);
 const changes = new Panel(byId("changes"), drawChanges);
 const contents = new Panel(byId("contents"), drawContents);
+const overview = new Panel(byId("overview"), drawOverview);
+const system = new Panel(byId("as"), drawAs);
 
-const panels = [path, router, changes, contents];
+const panels = [path, router, changes, contents, overview, system];
 
 let versions = [];
 let latest = null; // its number
@@ -75,7 +79,7 @@ async function showMap(mine, settle) {
   const lists = contents.show({ manifest }, (signal) =>
     Promise.all(["watched", "unfinished", "unseen"].map((list) => ask(list, { limit: 0 }, signal))),
   );
-  for (const panel of [route, lists, showChanges(manifest)]) panel.then(settle);
+  for (const panel of [route, lists, showOverview(manifest), showAs(manifest), showChanges(manifest)]) panel.then(settle);
 
   const hops = (named ? null : await route)?.hops?.filter((hop) => hop.addresses.length) ?? [];
   const name = named ?? hops[hops.length >> 1]?.interfaces[0].router;
@@ -83,6 +87,20 @@ async function showMap(mine, settle) {
   preset("router-form", { router: name ?? "" });
   if (!name) return router.clear();
   router.show({ manifest, name, far }, (signal) => ask("neighbourhood", { router: name }, signal)).then(settle);
+}
+
+function showOverview(manifest) {
+  return overview.show({ manifest }, async (signal) => ({
+    overview: await about(manifest)("overview", {}, signal),
+    changes: about(manifest)("diff", { limit: PAGE }, signal).catch(() => null), // its own panel complains
+  }));
+}
+
+async function showAs(manifest) {
+  const { as = "" } = place();
+  preset("as-form", { as });
+  const query = { asn: as.replace(/^AS/i, ""), limit: PAGE };
+  return as ? system.show({ manifest, as }, (signal) => about(manifest)("as", query, signal)) : system.clear();
 }
 
 function showChanges(manifest) {

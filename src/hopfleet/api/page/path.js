@@ -5,7 +5,7 @@ import { about, complaint, fold } from "./api.js";
 import { bar, elastic, html, note, svg } from "./dom.js";
 import { milliseconds, plural } from "./format.js";
 import { drawHistory } from "./history.js";
-import { pathLink, routerLink, toRouter } from "./place.js";
+import { asLink, pathLink, routerLink, toRouter } from "./place.js";
 import { BASES, coded, ENDINGS, SCOPES } from "./words.js";
 
 // Across a row, in percent.
@@ -53,6 +53,7 @@ function drawRoute(route) {
       ),
     ),
     html("div", { class: "legend" }, Object.keys(MEANINGS).map(key), key("likely")),
+    route.as_path.length > 0 && html("p", { class: "note as-path" }, "AS path:", route.as_path.map((asn) => [" ", asLink(asn)])),
     route.candidates?.length > 0 &&
       note(`The packets fit two readings: the last hop is ${route.candidates.join(" or ")}.`),
     route.hops.some((hop) => hop.support?.scope === "other_trees") &&
@@ -83,13 +84,13 @@ function row(hop, slowest, addsMost) {
   );
 }
 
-const who = ({ address, name, asn }, mark) =>
+const who = ({ address, name, asn, router_asn: owner }, mark) =>
   html(
     "div",
     {},
     routerLink(address),
     name && html("b", {}, name),
-    asn && html("small", {}, `AS${asn}`),
+    owner && html("small", { title: asn && asn !== owner ? `The address is AS${asn}'s.` : "" }, `AS${owner}`),
     mark,
   );
 

@@ -15,6 +15,7 @@ const PANELS = {
   target: "path",
   router: "router",
   far: "router",
+  as: "as",
   only_vantage: "changes",
   only_target: "changes",
   only_router: "changes",
@@ -65,6 +66,8 @@ export const routerLink = (router, text = router) =>
   html("a", { class: "address", title: router, ...toRouter(router) }, text);
 
 export const interfaceLink = ({ address, name }) => routerLink(address, name ?? address);
+
+export const asLink = (asn) => html("a", { class: "as", ...leadsTo({ as: `AS${asn}` }) }, `AS${asn}`);
 
 export const vantageLink = (vantage) => html("a", leadsTo({ vantage }), vantage);
 

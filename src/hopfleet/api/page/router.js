@@ -52,7 +52,7 @@ const isDirect = (links) => links.some((link) => !link.gap && !link.doubt);
 
 function names(routers) {
   const more = routers.length - MAX_DRAWN;
-  const name = ({ address, router, asn, links }) => {
+  const name = ({ address, router, router_asn: asn, links }) => {
     const doubt = !isDirect(links) && "doubtful or across silent hops";
     const title = [asn && `AS${asn}`, plural(links.length, "link"), doubt].filter(Boolean).join(", ");
     return html("a", { class: "address", title, ...toRouter(address) }, router);

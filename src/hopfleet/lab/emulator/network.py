@@ -13,7 +13,8 @@ from numpy.lib.recfunctions import require_fields
 
 from hopfleet.core.addresses import Address, text
 from hopfleet.core.errors import InputError
-from hopfleet.core.job import Budget, Job, Router, Settings, Targets, Vantage
+from hopfleet.core.job import Budget, Job, Origins, Prefix, Router, Settings, Targets, Vantage
+from hopfleet.core.prefix_table import keys_of
 from hopfleet.core.probes import MAX_HOP_LIMIT
 from hopfleet.lab.emulator._forwarding import Forwarder
 from hopfleet.lab.emulator.routing import domain_distances
@@ -245,7 +246,22 @@ class Network:
             for n, a in enumerate(self.vantages["address"])
         )
         settings = settings or Settings(budget=Budget(self.shape.rate, self.shape.burst))
-        return Job(targets, vantages, self._inventory() if inventory else (), settings=settings)
+        keys, origins = keys_of(self.routing_table), np.array([*self.routing_table.values()], ">u4")
+        routers, table = (
+            self._inventory() if inventory else (),
+            Origins(bytes(keys), bytes(origins)),
+        )
+        return Job(targets, vantages, routers, settings=settings, origins=table)
+
+    @cached_property
+    def routing_table(self) -> dict[Prefix, int]:
+        """In order, the /48 of each AS's routers. Nobody announces an exchange's."""
+        asns = self.domains["asn"][self.routers["domain"]]
+        named = np.flatnonzero((asns > 0) & ~self.nameless)
+        asns, first = np.unique(asns[named], return_index=True)
+        loopbacks = map(self.address, self.routers["first_interface"][named[first]].tolist())
+        blocks = (Prefix(loopback[:6] + bytes(10), 48) for loopback in loopbacks)
+        return dict(sorted(zip(blocks, asns.tolist(), strict=True), key=lambda row: row[0].network))
 
     def _inventory(self) -> tuple[Router, ...]:
         return tuple(
@@ -260,7 +276,7 @@ class Network:
     def write_inputs(
         self, directory: Path, gateways: Sequence[str], *, asn: bool = True, address: bool = False
     ) -> None:
-        """Write targets.csv, vantages.csv and routers.csv."""
+        """Write targets.csv, vantages.csv, routers.csv and origins.csv."""
         job = self.job(gateways)
         prefixes = range(len(self.prefixes))
         targets: dict[str, Iterable[object]] = {"prefix": map(self.prefix_text, prefixes)}
@@ -270,6 +286,7 @@ class Network:
             targets["asn"] = job.targets.asn.tolist()
         directory.mkdir(parents=True, exist_ok=True)
         _write_csv(directory / "targets.csv", list(targets), zip(*targets.values(), strict=True))
+        _write_csv(directory / "origins.csv", ["prefix", "asn"], self.routing_table.items())
         _write_csv(
             directory / "vantages.csv",
             ["name", "address", "gateway"],

@@ -7,14 +7,15 @@ import numpy as np
 
 from hopfleet.core.errors import InputError
 from hopfleet.maps import index as ix
-from hopfleet.maps import traffic
 from hopfleet.maps.arrays import NONE, Array, distinct
 from hopfleet.maps.changes.alignment import Alignment, Side
 from hopfleet.maps.changes.pairs import Comparison, Verdicts
-from hopfleet.maps.changes.ways import ways_of
+from hopfleet.maps.drains import usage
+from hopfleet.maps.drains.naming import Names
+from hopfleet.maps.drains.subjects import ANY, Part, Subject
 from hopfleet.maps.inference.classes import Batch, Classes
+from hopfleet.maps.inference.engine import Pairs
 from hopfleet.maps.inference.listed import steps
-from hopfleet.maps.inference.walk import chunks
 from hopfleet.maps.labels import is_traced
 from hopfleet.maps.paths import infer
 
@@ -26,7 +27,8 @@ class Only(msgspec.Struct, frozen=True):
 
     vantage: str = ""
     target: str = ""  # all targets within a prefix, or else the longest that covers it
-    router: str = ""  # an inventory name or any of its addresses
+    router: str = ""  # an inventory name or any of its addresses, an AS, or a block
+    far: str = ""  # the same; then only the links between the two count
 
 
 class Scope:
@@ -35,7 +37,9 @@ class Scope:
         self.old_targets, self.new_targets = map(self._targets, (both.old, both.new))
         if only.target and not (self.old_targets.any() or self.new_targets.any()):
             raise InputError(f"neither map has a target in or around {only.target}")
-        self._router = self._shared_router() if only.router else NONE
+        if only.far and not only.router:
+            raise InputError("a link's far end needs a router at its near end")
+        self._ends = [self._shared_routers(name) for name in (only.router, only.far) if name]
         self.vantages, self.prefixes, self.is_sampled = self._draw_pairs()
 
     def concerns(
@@ -52,8 +56,10 @@ class Scope:
         return kept
 
     def _has_router(self, *routers: Array) -> Array:
-        """Whether the router asked for, if any, is in one of these columns of shared ids."""
-        found: Array = (np.array(routers) == self._router).any(axis=0) | (self._router == NONE)
+        """Whether each end that was asked for is in one of these columns of shared ids."""
+        found = np.ones(len(routers[0]), bool)
+        for end in self._ends:
+            found &= np.isin(routers, end).any(axis=0)
         return found
 
     def links(self, side: Side, rows: Array) -> Array:
@@ -77,13 +83,25 @@ class Scope:
             chosen[side.map.targets_in(self._only.target)] = True
         return chosen
 
-    def _shared_router(self) -> int:
-        """A router that is new, or gone, is known to one map only."""
-        old, new = self._both.old, self._both.new
-        try:
-            return int(new.router[new.map.router_id(self._only.router)])
-        except InputError:
-            return int(old.router[old.map.router_id(self._only.router)])
+    def _shared_routers(self, name: str) -> Array:
+        """One that is new, or gone, is known to one map only."""
+        found, mistakes = [], []
+        for side in self._both.old, self._both.new:
+            try:
+                found.append(side.router[Names(side.map).addresses(name)])
+            except InputError as error:
+                mistakes.append(error)
+        if not found:
+            raise mistakes[0]
+        return distinct(np.concatenate(found))
+
+    def _subject(self, side: Side) -> Subject:
+        names = Names(side.map)
+        near, *far = (np.flatnonzero(np.isin(side.router, end)) for end in self._ends)
+        if not far:
+            return Subject(side.index, [Part(near)])
+        rows = np.append(names.between(near, far[0]), names.between(far[0], near))
+        return Subject(side.index, list(names.parts(rows)))
 
     def _draw_pairs(self) -> tuple[Array, Array, bool]:
         """The new map's ids of all that both maps have traced, or of a random sample, and which."""
@@ -94,10 +112,9 @@ class Scope:
         earlier = new.other_prefixes(prefixes)
         prefixes, earlier = prefixes[earlier != NONE], earlier[earlier != NONE]
         prefixes = prefixes[is_traced(old.index.prefixes.ending[earlier])]
-        if self._router != NONE:
-            (was_from, was_to), (now_from, now_to) = (
-                traffic.users(side.map, side.router == self._router) for side in (old, new)
-            )
+        subjects = {side: self._subject(side) for side in (old, new) if self._ends}
+        if subjects:
+            (was_from, was_to), (now_from, now_to) = (_users(*each) for each in subjects.items())
             vantages = np.intersect1d(vantages, [*old.other_vantages(was_from), *now_from])
             prefixes = prefixes[np.isin(prefixes, np.append(old.other_prefixes(was_to), now_to))]
         total = len(vantages) * len(prefixes)
@@ -105,14 +122,19 @@ class Scope:
         drawn = np.random.default_rng(0).choice(total, count, replace=False)
         rows, columns = np.divmod(np.sort(drawn), max(len(vantages), 1))
         vantages, prefixes = vantages[columns].astype(np.int64), prefixes[rows]
-        kept = np.full(count, self._router == NONE)
-        for chunk in chunks(count * (self._router != NONE)):
-            later = vantages[chunk], prefixes[chunk]
-            same = new.other_vantages(later[0]), new.other_prefixes(later[1])
-            for ways in ways_of(old, *same), ways_of(new, *later):
-                own = ways.side.shared[ways.side.router == self._router]
-                kept[chunk][ix.high(ways.met[np.isin(ix.low(ways.met), own)])] = True
+        kept = np.full(count, not subjects)
+        same = Pairs(new.other_vantages(vantages), new.other_prefixes(prefixes))
+        for subject, pairs in zip(
+            subjects.values(), (same, Pairs(vantages, prefixes)), strict=False
+        ):
+            kept[ix.high(subject.crossings(pairs))] = True
         return vantages[kept], prefixes[kept], count < total
+
+
+def _users(side: Side, subject: Subject) -> tuple[Array, Array]:
+    """The vantages and the prefixes of the pairs that cross it."""
+    counts = usage.count(side.index, len(side.map.vantages), subject, exact=False)
+    return np.flatnonzero(counts.by_vantage[ANY]), np.flatnonzero(counts.by_prefix[ANY])
 
 
 def _on_paths(side: Side, rows: Array, vantages: Array, prefixes: Array) -> Array:

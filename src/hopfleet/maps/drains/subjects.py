@@ -35,7 +35,7 @@ class Part(NamedTuple):
 
 
 class Subject:
-    """Its keys are (address, position of a part), in order."""
+    """Its keys are (address, position of a part), in order. Ways back come last."""
 
     def __init__(self, index: ix.Index, parts: Sequence[Part]) -> None:
         self._index, self._engine = index, engine_of(index)

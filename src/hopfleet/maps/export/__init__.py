@@ -21,28 +21,32 @@ def export(map_: Map, format: str, out: Path, table: str = "links") -> None:
     """For `itdk` and `paths`, `out` is a directory. `table` is for `csv`."""
     if out == STDOUT and format in ("itdk", "paths"):
         raise InputError(f"{format} is several files, so it needs a directory")
-    if out != STDOUT and out.resolve().is_relative_to(map_.directory.resolve()):
-        raise InputError(f"{out} is inside the map, which must not change")
+    refuse_inside(map_, out)
     try:
         _export(map_, format, out, table)
     except pa.ArrowInvalid as error:  # in a map without checksums
         raise Damaged(map_.directory, error) from None
 
 
+def refuse_inside(map_: Map, out: Path) -> None:
+    if out != STDOUT and out.resolve().is_relative_to(map_.directory.resolve()):
+        raise InputError(f"{out} is inside the map, which must not change")
+
+
 def _export(map_: Map, format: str, out: Path, table: str) -> None:
     match format:
         case "atlas":
-            _write({out: traces.atlas(map_)})
+            write_files({out: traces.atlas(map_)})
         case "scamper":
-            _write({out: traces.scamper(map_)})
+            write_files({out: traces.scamper(map_)})
         case "graphml":
-            _write({out: map(str.encode, graphs.graphml(map_))})
+            write_files({out: map(str.encode, graphs.graphml(map_))})
         case "csv":
-            _write({out: tables.csv(map_, table)})
+            write_files({out: tables.csv(map_, table)})
         case "itdk":
             out.mkdir(exist_ok=True)
             files = graphs.itdk(map_).items()
-            _write({out / f"hopfleet.{name}": map(str.encode, lines) for name, lines in files})
+            write_files({out / f"hopfleet.{name}": map(str.encode, lines) for name, lines in files})
         case "paths":
             with new_directory(out) as staged:
                 paths.write_paths(map_, staged)
@@ -50,7 +54,7 @@ def _export(map_: Map, format: str, out: Path, table: str) -> None:
             raise InputError(f"{format!r} is not a format")
 
 
-def _write(files: Mapping[Path, Iterable[bytes | memoryview]]) -> None:
+def write_files(files: Mapping[Path, Iterable[bytes | memoryview]]) -> None:
     """A failure leaves all earlier files as they were. Devices and pipes are written in place."""
     partials = {
         path: path.resolve().with_name(f".{os.getpid()}.{path.name}")

@@ -50,7 +50,7 @@ class _Graph:
 
 def _asn(interfaces: list[Interface]) -> int | None:
     """The AS that holds most of a router's addresses."""
-    votes = Counter(interface.asn for interface in interfaces if interface.asn)
+    votes = Counter(each.router_asn for each in interfaces if each.router_asn)
     return max(votes, key=votes.__getitem__, default=None)
 
 

@@ -1,6 +1,6 @@
 """The map's tables as CSV."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Sequence
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -17,15 +17,18 @@ _DOUBTS = ("doubtful_links", "uncertain_links")  # one table, which older maps c
 def csv(map_: Map, table: str) -> Iterator[bytes]:
     if table in _DOUBTS:
         table = _DOUBTS[(map_.directory / "uncertain_links.parquet").exists()]
-    options = pa.csv.WriteOptions(include_header=False)
     for number, part in enumerate(map(pq.ParquetFile, map_.parts(f"{table}.parquet"))):
-        if not number:
-            yield (",".join(part.schema_arrow.names) + "\n").encode()
-        for batch in part.iter_batches():
-            sink = pa.BufferOutputStream()
-            cells = {name: _cells(name, batch[name]) for name in batch.schema.names}
-            pa.csv.write_csv(pa.table(cells), sink, options)
-            yield sink.getvalue().to_pybytes()
+        yield from csv_lines([] if number else part.schema_arrow.names, part.iter_batches())
+
+
+def csv_lines(header: Sequence[str], batches: Iterable[pa.RecordBatch]) -> Iterator[bytes]:
+    if header:
+        yield (",".join(header) + "\n").encode()
+    for batch in batches:
+        sink = pa.BufferOutputStream()
+        cells = {name: _cells(name, batch[name]) for name in batch.schema.names}
+        pa.csv.write_csv(pa.table(cells), sink, pa.csv.WriteOptions(include_header=False))
+        yield sink.getvalue().to_pybytes()
 
 
 def _cells(name: str, column: pa.Array) -> pa.Array:

@@ -1,0 +1,75 @@
+// The busiest ASes or routers, as a graph and as a list, with what has changed among them.
+
+import { html, note, put, table } from "./dom.js";
+import { count, exact, milliseconds, percent, plural } from "./format.js";
+import { drawGraph } from "./graph.js";
+import { go, leadsTo, place, remember } from "./place.js";
+
+const SLOW_MS = 25; // one way: about an ocean
+
+const VIEWS = {
+  ases: {
+    label: "ASes",
+    heading: "AS",
+    nameOf: ({ router_asn: asn }) => asn && `AS${asn}`,
+    placeOf: (name) => ({ as: name }),
+  },
+  routers: {
+    label: "Core routers",
+    heading: "Router",
+    nameOf: ({ router }) => router,
+    placeOf: (name) => ({ router: name, far: "" }),
+  },
+};
+
+/** `changes` is a promise of the map's diff, which may take long, or of nothing. */
+export function drawOverview(_, { overview, changes }) {
+  const body = html("div", { class: "glance" });
+  const buttons = Object.entries(VIEWS).map(([view, { label }]) =>
+    html("button", { value: view, onclick: () => (remember({ "overview.view": view }), open(view)) }, label),
+  );
+  function open(view) {
+    for (const button of buttons) button.setAttribute("aria-pressed", button.value === view);
+    put(body, drawView(VIEWS[view], overview[view], overview.pairs, changes));
+  }
+  const linked = Object.keys(VIEWS).find((view) => view === place()["overview.view"]);
+  open(linked ?? (overview.ases.edges.length ? "ases" : "routers"));
+  return [html("div", { class: "views" }, buttons), body];
+}
+
+function drawView({ heading, nameOf, placeOf }, { nodes, edges, exact: isExact }, total, changes) {
+  if (!nodes.length) return note("This map knows none.");
+  const paths = (pairs) => `${isExact ? "" : "about "}${plural(pairs, "path")}`;
+  const caption = note("Size is by paths. Point at anything for its figures, and click it for more.");
+  const canvas = html("div", { class: "graph", role: "img", "aria-label": "The list beside it, as a graph" });
+  const graph = drawGraph(canvas, {
+    nodes: nodes.map(({ name, asn, pairs }) => {
+      const words = new Set([name, asn && `AS${asn}`, paths(pairs)]);
+      return { id: name, group: asn, weight: pairs, text: [...words].filter(Boolean).join(", ") };
+    }),
+    edges: edges.map(({ a, b, pairs, delay_ms: ms }) => {
+      const delay = ms === null ? "" : `, up to ${milliseconds(ms)} one way`;
+      return { source: a, target: b, weight: pairs, isSlow: ms >= SLOW_MS, text: `${a} <> ${b}, ${paths(pairs)}${delay}` };
+    }),
+    onPoint: (text) => put(caption, text),
+    onChoose: (name) => go(placeOf(name)),
+  });
+  Promise.all([graph, changes]).then(([{ mark }, diff]) => {
+    for (const { kind, links, moved } of diff?.causes ?? []) {
+      const text = `${kind.replace("_", " ")} since map ${diff.old}: it moved ${percent(moved.share)} of the paths`;
+      const ends = links.map(({ near, far }) => [near, far].map(nameOf));
+      for (const names of ends) mark(names.filter(Boolean), kind.endsWith("down") ? "down" : "up", text);
+    }
+  });
+  const row = ({ name, pairs }) => [
+    html("a", { class: "address", ...leadsTo(placeOf(name)) }, name),
+    html("span", { title: exact(pairs) }, count(pairs)),
+    percent(pairs / total),
+  ];
+  const keys = { slow: `${SLOW_MS} ms or more one way`, down: "went out of use", up: "came into use" };
+  const legend = Object.entries(keys).map(([kind, text]) => html("span", {}, html("i", { class: `dash ${kind}` }), text));
+  return [
+    html("div", {}, canvas, html("div", { class: "legend" }, legend), caption),
+    html("div", { class: "scroll" }, table([heading, isExact ? ">paths" : ">paths, about", ">of all"], nodes.map(row))),
+  ];
+}

@@ -1,0 +1,74 @@
+"""Which AS operates each router. journal/router-ases.md has the reasons.
+
+A routing table says whose an address is. But a link between two ASes is numbered by one of them, or
+by an exchange, so a border router often answers from its neighbour's address. Each router is given
+the AS under which its links are the least surprising.
+"""
+
+import numpy as np
+
+from hopfleet.maps import index as ix
+from hopfleet.maps.arcs import rows_under
+from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, hashed, run_starts
+from hopfleet.maps.labels import is_traced
+from hopfleet.maps.origins import Announcements
+from hopfleet.maps.wires import Wires
+
+# Surprises. A link within an AS, and numbered by it, is none.
+BORDER = 0.4  # a link between two ASes
+LENT = 0.05  # more, if the near one numbers it: without other signs a router is its address's
+STRANGE = 1.0  # an address of neither AS, as when a router answers from another interface
+ELSEWHERE = 0.9  # a last hop outside the origin of its prefixes
+PASSES = 12
+
+
+def find_owners(index: ix.Index, announcements: Announcements) -> Array:
+    """By address. 0 where nothing tells."""
+    of_addresses = announcements.of_interfaces
+    links, prefixes = index.links, index.prefixes
+    rows = np.flatnonzero((np.asarray(links.doubt) == 0) & (np.asarray(links.gap) == 0))
+    router = Wires(index, rows, np.asarray(index.addresses.router)).router
+    near, far, origin = (
+        router[links.near[rows]],
+        router[links.far[rows]],
+        of_addresses[links.far[rows]],
+    )
+    rows = first_rows(hashed(near, far, origin))  # a bundle is one sign
+    near, far, origin = near[rows], far[rows], origin[rows]
+
+    ended = np.flatnonzero(is_traced(prefixes.ending) & (prefixes.last_hop != NONE))
+    ended = ended[
+        first_rows(
+            hashed(*(each[ended] for each in (prefixes.last_hop, prefixes.asn, prefixes.tree)))
+        )
+    ]
+    ends = distinct(ix.pair_key(router[prefixes.last_hop[ended]], announcements.of_targets(ended)))
+    ends = ends[ix.low(ends) > 0]
+    own = distinct(ix.pair_key(router, of_addresses))
+    choices = distinct(np.concatenate([own, ends, ix.pair_key(near, origin)]))
+    choices = choices[ix.low(choices) > 0]  # keys (router, AS)
+    chooser, choice = ix.high(choices), ix.low(choices)
+    fixed = LENT * (find(own, choices) == NONE)
+    fixed[find(choices, ends)] -= ELSEWHERE / np.bincount(ix.high(ends))[ix.high(ends)]
+    (out, leaving), (into, entering) = rows_under(choices, near), rows_under(choices, far)
+
+    owner, surprise = np.zeros(len(router), np.uint32), fixed
+    random, is_due = np.random.default_rng(0), np.ones(len(router), bool)
+    for _ in range(PASSES):
+        best = np.lexsort((surprise, chooser))[run_starts(chooser)]
+        best = best[is_due[chooser[best]]]
+        owner[chooser[best]] = choice[best]
+        is_due = random.random(len(router)) < 0.5  # neighbours that change at once would swap
+        after = _surprise(choice[leaving], owner[far[out]], origin[out])
+        before = _surprise(owner[near[into]], choice[entering], origin[into])
+        surprise = fixed + np.bincount(leaving, after, len(fixed))
+        surprise += np.bincount(entering, before, len(fixed))
+    return np.asarray(owner[router])
+
+
+def _surprise(near: Array, far: Array, origin: Array) -> Array:
+    """Of links between routers of these ASes, whose far address has this origin."""
+    is_strange = (origin != near) & (origin != far) & ((origin > 0) | (near == far))
+    return np.asarray(
+        (near != far) * (near > 0) * (BORDER + LENT * (origin != far)) + STRANGE * is_strange
+    )

@@ -1,0 +1,47 @@
+"""Which AS announces an address or a target."""
+
+from functools import cached_property
+
+import numpy as np
+
+from hopfleet.core.job import Origins
+from hopfleet.core.prefix_table import KEY, PrefixTable, prefix_keys
+from hopfleet.maps import index as ix
+from hopfleet.maps.arrays import NONE, Array, in_threads, octets
+from hopfleet.maps.inference.walk import chunks
+
+
+class Announcements:
+    """By longest match in the round's routing table, or else among its targets. 0 is unknown."""
+
+    def __init__(self, index: ix.Index, table: Origins) -> None:
+        self._index, prefixes = index, index.prefixes
+        self._routes = PrefixTable(np.frombuffer(table.keys, KEY)), np.frombuffer(table.asns, ">u4")
+        self._targets = PrefixTable(prefixes.key, prefixes.order), prefixes.asn
+
+    def of_addresses(self, ids: Array) -> Array:
+        keys = prefix_keys(octets(self._index.addresses.address[ids]), 128)
+        return _filled(
+            _filled(np.zeros(len(ids), np.uint32), keys, *self._routes), keys, *self._targets
+        )
+
+    def of_targets(self, ids: Array) -> Array:
+        """The target file's word goes first."""
+        return _filled(self._index.prefixes.asn[ids], self._index.prefixes.key[ids], *self._routes)
+
+    @cached_property
+    def of_interfaces(self) -> Array:
+        """By address, for all that answered as routers."""
+        asns = np.zeros(len(self._index.addresses.seen), np.uint32)
+        seen = np.flatnonzero(self._index.addresses.seen)
+        parts = [seen[chunk] for chunk in chunks(len(seen))]
+        for ids, found in zip(parts, in_threads(self.of_addresses, parts), strict=True):
+            asns[ids] = found
+        return asns
+
+
+def _filled(asns: Array, keys: Array, table: PrefixTable, origins: Array) -> Array:
+    unknown = np.flatnonzero(asns == 0)
+    rows = table.longest(keys[unknown])
+    asns[unknown[rows != NONE]] = origins[rows[rows != NONE]]
+    return asns
