@@ -75,10 +75,10 @@ typedef struct {
 typedef struct {
     Timeline line;
     double faded_at;
-    float heard, recent;       /* results, and their weights: both fade in MEMORY_S */
+    float memory_s, heard, recent; /* results and their weights, which fade in that time */
     float trials;              /* the doubt of the probes that `counts` come from */
     float foreseen, came_true; /* the planner's chances for those, and the replies that it named */
-    unsigned char results, is_answered, counted, level;
+    unsigned char results, is_answered, has_met_tight, counted, level;
     Count counts[MOST_COUNTED];
 } Stream;
 
@@ -112,7 +112,7 @@ typedef struct {
 
 typedef struct {
     PyObject_HEAD PyObject *interfaces, *hops, *gates, *to_serve, *to_review, *watched;
-    double first_rate, hop_spacing_s;
+    double first_rate, memory_s, hop_spacing_s;
     double scouting, tightness, frail_slot_s, until, answering, order;
     long long serial, logged, swept;
     Logged *log; /* a ring of the latest replies */

@@ -202,15 +202,16 @@ static void make_way(PyObject *shared, double slots, double now) {
 }
 
 /* A surprise is paid for afterwards, and so is the rest of a slot in a rush. */
-static void pay_for(Account *router, const Claim *claim, double chance, double now) {
+static void pay_for(const Clerk *clerk, Account *router, const Claim *claim, double chance, double now) {
     /* A stream may have learned of the router only after this booking. */
     double unpaid = claim && is_booked_at(claim, router) ? 1 - chance : 1;
     double rush = claim && unpaid ? add_to_rush(router, claim->arrival, unpaid) : 0;
     int is_rush = rush > RUSH_PART * router->room && !router->is_shadow;
-    if (is_rush) refute(&claim->outlook, router, rush > larger(router->room, WIDE_RUSH));
+    if (is_rush && !router->limited) /* no whole stream waits for a learned limit */
+        refute(&claim->outlook, router, rush > larger(router->room, WIDE_RUSH));
     if (unpaid < 1 && !is_rush) return;
     make_way((PyObject *)router, unpaid, now), make_way(router->family, unpaid, now);
-    router->surprises *= expf(smaller(router->surprised_at - now, 0) / MEMORY_S);
+    router->surprises *= expf(smaller(router->surprised_at - now, 0) / clerk->memory_s);
     router->surprises++, router->surprised_at = now;
     if (claim && unpaid == 1 && router->is_placed) router->is_placed = router->review_replies = 0;
 }
@@ -219,7 +220,7 @@ static void pay_for(Account *router, const Claim *claim, double chance, double n
 static int hear(Clerk *clerk, Interface *responder, const Claim *claim, Entries *entries,
                 const Answer *answer, double now) {
     Account *router = responder->router;
-    pay_for(router, claim, entry_of(entries, router)->chance, now);
+    pay_for(clerk, router, claim, entry_of(entries, router)->chance, now);
     if (router->is_shadow) return 0;
     clerk->tightness = larger(clerk->tightness, router->tightness);
     if (router->frail) clerk->frail_slot_s = larger(clerk->frail_slot_s, router->slot_s);
@@ -404,7 +405,7 @@ TYPE(Clerk, clerk_free, clerk_methods, OBJECT(Clerk, interfaces), OBJECT(Clerk, 
      OBJECT(Clerk, to_serve), OBJECT(Clerk, to_review), OBJECT(Clerk, watched), OBJECT(Clerk, hops),
      NUMBER(Clerk, answering), NUMBER(Clerk, first_rate),
      NUMBER(Clerk, scouting), NUMBER(Clerk, tightness), NUMBER(Clerk, frail_slot_s),
-     NUMBER(Clerk, hop_spacing_s), NUMBER(Clerk, until));
+     NUMBER(Clerk, hop_spacing_s), NUMBER(Clerk, memory_s), NUMBER(Clerk, until));
 
 static PyMethodDef functions[] = {
     {"pack", pack, METH_VARARGS}, {"pack_answers", pack_answers, METH_VARARGS}, {NULL}};

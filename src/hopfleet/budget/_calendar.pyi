@@ -69,6 +69,7 @@ class Clerk:
     # Further accounts to charge beside a router, by a claim's vantage and flags.
     gates: Callable[[Any, int, int], list[Account]]
     hop_spacing_s: float  # between any probes of one hop limit
+    memory_s: float  # of a stream
     first_rate: float  # of a new stream
     frail_slot_s: float  # the longest of any frail router that has been heard
     tightness: float  # the highest of any router that has been heard

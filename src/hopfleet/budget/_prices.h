@@ -43,7 +43,7 @@ static double spacing_s(const Clerk *clerk, const Outlook *o, int level) {
     int is_scout = level == o->joined - ORIGIN && !s->is_answered && s->results < SCOUTS;
     /* All probes toward a new origin may end at one frail router, so they go one by one. */
     if (is_scout && clerk->frail_slot_s && o->doubt > 1 - UNLIKELY) return clerk->frail_slot_s;
-    double earned = s->recent * (is_wide(o, level) ? WIDE_GROWTH : GROWTH);
+    double earned = s->recent / s->memory_s * (is_wide(o, level) ? WIDE_GROWTH : GROWTH);
     return weight_in(s, o) / (clerk->first_rate / clerk->tightness + earned);
 }
 

@@ -3,10 +3,9 @@
  * goes only as fast as its sample allows. docs/budget.md has the argument. */
 #include "_claims.h"
 
-#define MEMORY_S 3.0 /* about as long as a slow reply takes to be heard */
-/* Probes a second that each recent result earns. A wide stream mixes many planners' waves. */
-#define GROWTH 0.7
-#define WIDE_GROWTH 3.0
+/* A stream may go so many times its recent rate faster. A wide one mixes many planners' waves. */
+#define GROWTH 2.0
+#define WIDE_GROWTH 9.0
 #define TRUSTING_RESULTS 8.0 /* after so many, a stream half believes a planner that is sure */
 #define LEAST_TRIALS 30.0    /* that a stream remembers, however long ago */
 #define FIRST_MARK_UP 1.5    /* on a planner's chances, until they have been measured */
@@ -43,8 +42,12 @@ static Entry *entry_of(Entries *entries, Account *account) {
 
 static void bring_up_to_date(Stream *s, double now) {
     if (now < s->faded_at + WINDOW_S) return;
-    float kept = expf((s->faded_at - now) / MEMORY_S);
+    float kept = expf((s->faded_at - now) / s->memory_s);
     s->heard *= kept, s->recent *= kept, s->faded_at = now;
+    if (s->has_met_tight) return;
+    s->trials *= kept;
+    for (Count *each = s->counts; each < s->counts + s->counted; each++)
+        each->excess *= kept, each->surprises *= kept;
 }
 
 /* What a probe counts for. Any stream starts as if all its probes were wrong. */
@@ -75,7 +78,7 @@ static void foresee_by_planner(Entries *entries, const Outlook *o) {
 
 /* The chance that a stream adds. One reply shows nothing: the stream's pace allows for that. */
 static double excess_chance(const Stream *s, const Count *count, double doubt) {
-    return count->excess > 1 ? doubt * upper_bound(count->excess - 1) / s->trials : 0;
+    return count->excess > 1 ? doubt * (count->excess - 1) / s->trials : 0;
 }
 
 static int is_worth_booking(const Account *router, double chance) {
@@ -113,6 +116,7 @@ static float standing(const Count *count) { return larger(count->excess, count->
 /* A full stream keeps the routers that it reaches most, or that the whole fleet surprises most. */
 static void count_newcomer(Stream *s, Account *router, double excess) {
     Count new = {router->face, excess, router->surprises}, *least = s->counts;
+    s->has_met_tight |= router->frail || router->tightness > 1;
     if (router->frail) new.excess++, new.surprises = INFINITY;
     if (s->counted < MOST_COUNTED) {
         s->counts[s->counted++] = new;
@@ -125,7 +129,7 @@ static void count_newcomer(Stream *s, Account *router, double excess) {
 
 /* Forget half of a sample, but for what it shows of `spared`. */
 static void halve(Stream *s, const Interface *spared) {
-    s->trials /= 2, s->foreseen /= 2, s->came_true /= 2;
+    s->trials /= 2;
     for (Count *each = s->counts; each < s->counts + s->counted; each++)
         if (each->face != spared)
             each->excess = (each->excess + isinf(each->surprises)) / 2, each->surprises /= 2;
@@ -157,6 +161,7 @@ static void learn(const Outlook *o, Account *router, Entries *entries, double no
         s->foreseen += smaller(stated, 1), s->came_true += answered && answered->stated;
         s->results += s->results < SCOUTS, s->is_answered |= router && !router->is_shadow;
         if (s->trials > 2 * larger(s->recent, LEAST_TRIALS)) halve(s, NULL);
+        if (s->foreseen > 2 * larger(s->heard, LEAST_TRIALS)) s->foreseen /= 2, s->came_true /= 2;
     }
 }
 
@@ -166,6 +171,7 @@ static void refute(const Outlook *o, const Account *router, int also_wide) {
     for (int i = 0; i < o->joined && (also_wide || !is_wide(o, i)); i++) {
         Stream *s = o->streams[i];
         s->heard /= 2, s->recent /= 2;
+        s->foreseen = smaller(larger(s->foreseen / 2, s->came_true), s->foreseen);
         for (const Count *each = s->counts; each < s->counts + s->counted; each++)
             if (each->face == router->face && each->excess > 1 &&
                 excess_chance(s, each, o->doubt) < 1)

@@ -174,7 +174,8 @@ static Stream *stream_at(Clerk *clerk, uint64_t hash) {
     Line *line = line_of(&clerk->streams, (Key){hash});
     if (!line->value && (line->value = PyType_GenericAlloc(&StreamType, 0))) {
         line->key = (Key){hash}, clerk->streams.count++;
-        ((Stream *)line->value)->faded_at = ((Timeline *)line->value)->opens_at = -INFINITY;
+        Stream *s = (Stream *)line->value;
+        s->faded_at = s->line.opens_at = -INFINITY, s->memory_s = clerk->memory_s;
     }
     return (Stream *)Py_XNewRef(line->value);
 }

@@ -11,6 +11,7 @@ from hopfleet.core.bookings import (
     ALIAS,
     DEAR,
     ECHO,
+    LATE_S,
     LONGEST_DELAY_S,
     Booking,
     Slots,
@@ -33,6 +34,7 @@ ECHO_PART, MOST_ECHO_PART = 0.06, 0.5
 # after a change of route. So they start with this part of its slots for every so many interfaces.
 HOP_PART, HOP_INTERFACES = 0.8, 100
 
+REMEMBERED_RESULTS = 100  # by a stream at its first rate, at least
 # A new stream may meet the inventory's tightest router. But one on no path must not set the pace.
 MOST_UNHEARD_TIGHTNESS = 2.5
 
@@ -148,6 +150,7 @@ class Calendar:
         tightest = min([usual.budget.rate, *(each.budget.rate for each in anywhere)])
         self._clerk.tightness = min(usual.budget.rate / tightest, MOST_UNHEARD_TIGHTNESS)
         self._clerk.first_rate, self._clerk.frail_slot_s = BESIDE_PART / usual.slot_s, 0
+        self._clerk.memory_s = max(LATE_S, REMEMBERED_RESULTS / self._clerk.first_rate)
         # A frail router may lie anywhere, so the first probe of each hop limit goes alone.
         paces = {pace(each.budget, job.settings.share) for each in anywhere}
         frail = [each.slot_s / usual.slot_s for each in paces if each.room < LEAST_ROOM]

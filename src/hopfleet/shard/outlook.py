@@ -99,7 +99,7 @@ class Outlook:
         if guess:
             basis = self._gauges.identities.get(guess, guess), (surest > LIKELY) + (surest > SURE)
             return (own, _encode((like[0], basis)), *wide), flags
-        if last := flow.results and self._last_before(flow, hop):
+        if last := flow.results and self.last_before(flow, hop):
             return (own, _encode(last), *wide), flags
         return (own, *wide), flags
 
@@ -110,7 +110,7 @@ class Outlook:
         if flags & ALIAS or self.is_router(flow.target):
             precautions = ((flow.target, -1.0),)
             flags |= ECHO if flow.method in _ECHOES else 0
-        if flow.results and (last := self._last_before(request.flow, request.hop_limit)):
+        if flow.results and (last := self.last_before(request.flow, request.hop_limit)):
             doubt = 1 - sum([chance for address, chance in footprint if address])
             if any(a and self._gauges.are_one(a, last[0]) for a, _ in footprint):
                 flags |= BEYOND
@@ -153,7 +153,7 @@ class Outlook:
             return None
         named = [address for address, chance in request.footprint if chance >= least]
         if sum([chance for address, chance in request.footprint if address]) < SURE:
-            last, tight = self._last_before(request.flow, request.hop_limit), self._tight
+            last, tight = self.last_before(request.flow, request.hop_limit), self._tight
             named += last and last[0], refuser if hop >= hops else None
             if tight and tight.was_refused(flow.prefix):
                 named.append(tight.may_answer(flow, hop, _before(flow, hop), is_seeking=True))
@@ -187,7 +187,7 @@ class Outlook:
         """Take who answered, once no late error is likely any more."""
         if router and not router.startswith(SHADOW) and request.hop_limit > NEAR_HOPS:
             self._met.add(self.origin(request.flow))
-        if last := self._last_before(request.flow, request.hop_limit):
+        if last := self.last_before(request.flow, request.hop_limit):
             self._passed[last[0]] += 1
             if router and self._gauges.are_one(router, last[0]):
                 self._refused[last[0]] += 1
@@ -196,19 +196,9 @@ class Outlook:
 
     def may_have_dropped(self, request: Request, address: Address) -> bool:
         """Whether a silence there could show a limit that nobody has listed."""
-        last = self._last_before(request.flow, request.hop_limit)
+        last = self.last_before(request.flow, request.hop_limit)
         is_past = last and self._gauges.are_one(address, last[0]) and not self._refused.get(last[0])
         return not is_past and address not in self._listed
-
-    def shadow_after_router(self, request: Request) -> Address | None:
-        """Who a silent probe may have cost a token, if its flow shows."""
-        return (
-            shadow(*last) if (last := self._last_before(request.flow, request.hop_limit)) else None
-        )
-
-    def shadow_on_way(self, request: Request) -> Address:
-        flow = request.flow
-        return shadow(self.origin(flow) + flow.vantage.to_bytes(4), request.hop_limit)
 
     def origin(self, flow: Flow) -> bytes:
         origin = flow.prefix != NO_PREFIX and self._origins[flow.prefix]
@@ -217,7 +207,7 @@ class Outlook:
     def _sight(self, router: Address, flow: Flow, hop: int) -> tuple[Address, int, int]:
         return self._gauges.identities.get(router, router), flow.vantage, hop
 
-    def _last_before(self, flow: Flow, hop: int) -> tuple[Address, int] | None:
+    def last_before(self, flow: Flow, hop: int) -> tuple[Address, int] | None:
         """The identity of the flow's last router before the probe's hop, and the hops between."""
         if not ((result := _before(flow, hop)) and result.responder):
             return None

@@ -6,7 +6,7 @@ from collections import Counter
 from msgspec import structs
 
 from hopfleet.core.addresses import Address
-from hopfleet.core.bookings import ALIAS, COPY, LATE_S, NO_CLAIM
+from hopfleet.core.bookings import ALIAS, COPY, LATE_S, NO_CLAIM, shadow
 from hopfleet.core.probes import ADDRESS_UNREACHABLE, Outcome, Result
 from hopfleet.planner.probing import Flow
 from hopfleet.shard.booker import Booker
@@ -15,6 +15,7 @@ from hopfleet.shard.gauges import Gauges
 from hopfleet.shard.misses import Misses
 from hopfleet.shard.outlook import SURE, Outlook
 from hopfleet.shard.requests import Request, spender
+from hopfleet.shard.shadows import Shadows
 
 LONGEST_S = 15.0  # that a silence waits for its flow to show the router before it
 MEMORY_S = 20.0
@@ -28,7 +29,7 @@ class Witness:
         self._booker, self._gauges, self._outlook = booker, gauges, outlook
         self._misses = Misses(booker, gauges, outlook)
         self.repeats = self._misses.twins  # for the dispatcher to take
-        self._forget_at = now
+        self._forget_at, self._shadows = now, Shadows()
         self._silent: list[tuple[float, int, Request]] = []  # a heap, by when each is judged
         self._unanswered: tuple[dict[int, Request], dict[int, Request]] = ({}, {})
         self._unnamed: Counter[tuple[Address, int]] = Counter()  # replies, by router and time
@@ -37,19 +38,18 @@ class Witness:
     def tick(self, now: float) -> None:
         self._misses.tick(now)
         while self._silent and self._silent[0][0] < now:
-            _, probe_id, request = heapq.heappop(self._silent)
+            due, probe_id, request = heapq.heappop(self._silent)
             if probe_id in self._answered_late:
                 continue
-            self._discovery.take_passage(request)
-            self._outlook.take_passage(request, is_answered=False)
-            if not self._tell_silence(request, now):
-                heapq.heappush(self._silent, (now + 1, probe_id, request))
+            if not self._tell_silence(request, now, is_new=due == request.slot + LATE_S):
+                heapq.heappush(self._silent, (now + LATE_S, probe_id, request))
         if now >= self._forget_at:
             self._forget_at = now + MEMORY_S
             self._unanswered = ({}, self._unanswered[0])
             self._answered_late.intersection_update(each for _, each, _ in self._silent)
             self._unnamed.clear()
             self._misses.fade()
+            self._shadows.fade()
             self._gauges.fade()
 
     def take(self, request: Request, result: Result, now: float) -> None:
@@ -73,10 +73,14 @@ class Witness:
         if not router:
             self._outlook.take_passage(request, is_answered=True)
             self._discovery.take_passage(request)
+            if (last := self._shadows.take_host(flow, result)) and last.responder:
+                self._take_last_hop(flow, last.responder)
         if router and not (request.footprint and request.footprint[0][0] == router):
             self._watch_for_overrun(router, request.slot)
         if router and is_hop and not request.flags & ALIAS:
             self._outlook.take_hop(flow, result)
+            if self._shadows.is_before_host(flow, request.hop_limit):
+                self._take_last_hop(flow, router)
 
     def take_late(self, vantage: int, result: Result) -> None:
         self._gauges.take_late(result)
@@ -99,6 +103,10 @@ class Witness:
         if router := spender(result, self._outlook.is_router(result.target)):
             self._booker.answers.append((COPY, router, vantage, False, 0.0, 0))
 
+    def _take_last_hop(self, flow: Flow, router: Address) -> None:
+        identity = self._gauges.identities.get(router, router)
+        self._shadows.take_last_hop(identity, self._outlook.origin(flow))
+
     def _watch_for_overrun(self, router: Address, slot: float) -> None:
         """The calendar will hear of it only a round trip later."""
         budget = self._outlook.usual
@@ -116,13 +124,21 @@ class Witness:
         newer, older = self._unanswered
         return newer.pop(result.id, None) or older.pop(result.id, None)
 
-    def _tell_silence(self, request: Request, now: float) -> bool:
+    def _tell_silence(self, request: Request, now: float, is_new: bool) -> bool:
         """A router that is never heard may have spent a token on it. Whether it could be told."""
-        expected = [a for a, chance in request.footprint if chance >= SURE]
-        unheard = self._outlook.shadow_after_router(request)
-        if not (unheard or expected or request.flags & ALIAS) and now < request.slot + LONGEST_S:
+        flow, hop, outlook = request.flow, request.hop_limit, self._outlook
+        origin, last = outlook.origin(flow), outlook.last_before(flow, hop)
+        if is_new:
+            self._discovery.take_passage(request)
+            outlook.take_passage(request, is_answered=False)
+        if is_new and not self._shadows.is_spent(request, *(last or ())[:1], origin):
+            self._tell(request, None, False)
+        elif last:
+            self._tell(request, shadow(*last), False)
+        elif _may_show_router(request) and now < request.slot + LONGEST_S:
             return False
-        self._tell(request, unheard or self._outlook.shadow_on_way(request), False)
+        else:
+            self._tell(request, shadow(origin + flow.vantage.to_bytes(4), hop), False)
         return True
 
     def _tell(
@@ -143,3 +159,7 @@ class Witness:
             reply_hop_limit,
         )
         self._booker.answers.append(answer)
+
+
+def _may_show_router(request: Request) -> bool:
+    return not (request.flags & ALIAS or any(chance >= SURE for _, chance in request.footprint))
