@@ -7,6 +7,7 @@ from collections import Counter, defaultdict
 from hopfleet.budget import calendar
 from hopfleet.budget._calendar import Account, Stream
 from hopfleet.budget.routers import Router
+from hopfleet.shard.discovery import Discovery
 
 STREAMS = "like", "guess", "origin", "place", "step", "fleet"
 
@@ -38,12 +39,24 @@ class Queues:
         for name, module in list(sys.modules.items()):
             if name.startswith("hopfleet.budget.") and "._" not in name:
                 module.Account = Named
+        self._held_at = {}
+        holds = Discovery.holds
+        Discovery.holds = lambda *args: self._hold(holds, *args)
         book = calendar.Calendar.book
         calendar.Calendar.book = lambda *args: self._book(book, *args)
 
     def take(self, prober, request):
         """The seconds that its claim waited, by kind."""
-        return self._claims.pop((prober.booker._shard, request.claim), {})
+        waits = self._claims.pop((prober.booker._shard, request.claim), {})
+        return {**waits, **self._claims.pop(request, {})}
+
+    def _hold(self, holds, discovery, request):
+        if since := self._held_at.pop(request, None):
+            self._claims[request]["discovery"] += discovery._now - since
+            self.waited["discovery"] += discovery._now - since
+        if is_held := holds(discovery, request):
+            self._held_at[request] = discovery._now
+        return is_held
 
     def _book(self, book, keeper, booking, *args):
         if not (shard := keeper._shards.get(booking.shard)):

@@ -1,12 +1,13 @@
 /* What a claim costs at each account. */
 #include "_streams.h"
 
+#define SURE 0.85
 #define HOP_RESULTS 1500 /* after so many, a hop limit's rate grows with them */
 #define SHADOW_PART 0.85 /* of a router's slots, since no reply tells when probes get there */
 
 /* A certain probe takes one slot, and any other its effective bandwidth. See `pace.Pace`. */
 static double cost_s(const Account *a, double chance) {
-    double part = a->theta && chance < 1 ? logf(1 + chance * a->growth) / a->theta : chance;
+    double part = !a->theta ? chance : chance > SURE ? 1 : logf(1 + chance * a->growth) / a->theta;
     if (a->is_shadow) part /= SHADOW_PART;
     return larger(part * a->slot_s, chance * a->allowance_s) * (1 + a->copies);
 }
@@ -43,7 +44,8 @@ static double spacing_s(const Clerk *clerk, const Outlook *o, int level) {
     int is_scout = level == o->joined - ORIGIN && !s->is_answered && s->results < SCOUTS;
     /* All probes toward a new origin may end at one frail router, so they go one by one. */
     if (is_scout && clerk->frail_slot_s && o->doubt > 1 - UNLIKELY) return clerk->frail_slot_s;
-    double earned = s->recent / s->memory_s * (is_wide(o, level) ? WIDE_GROWTH : GROWTH);
+    double growth = is_wide(o, level) ? larger(WIDE_GROWTH / clerk->tightness, GROWTH) : GROWTH;
+    double earned = growth * s->recent / s->memory_s;
     return weight_in(s, o) / (clerk->first_rate / clerk->tightness + earned);
 }
 

@@ -11,7 +11,6 @@
 #define FIRST_MARK_UP 1.5    /* on a planner's chances, until they have been measured */
 #define LEAST_CHANCE 0.04    /* that is booked at its router */
 #define PROBABLE 0.5
-#define SURE 0.85
 #define REMOTE 0.15          /* likewise, at a router that is too tight for a whole stream to wait */
 #define SCOUTS 16            /* results, after which a stream has met a frail router on its way */
 #define IDLE_S 60.0          /* after which a stream is forgotten */
@@ -70,7 +69,7 @@ static void foresee_by_planner(Entries *entries, const Outlook *o) {
         entry->stated += larger(each->chance, 0);
         /* A silence may be a drop, where a reply was likely or the router is known to drop. */
         double least = entry->stated > PROBABLE || entry->account->limited;
-        double chance = entry->stated > SURE ? 1 : larger(factor, least) * entry->stated;
+        double chance = larger(factor, least) * entry->stated;
         entry->chance = larger(entry->chance, larger(-each->chance, chance));
         entry->named = entry->chance = smaller(entry->chance, 1);
     }
@@ -116,8 +115,8 @@ static float standing(const Count *count) { return larger(count->excess, count->
 /* A full stream keeps the routers that it reaches most, or that the whole fleet surprises most. */
 static void count_newcomer(Stream *s, Account *router, double excess) {
     Count new = {router->face, excess, router->surprises}, *least = s->counts;
-    s->has_met_tight |= router->frail || router->tightness > 1;
-    if (router->frail) new.excess++, new.surprises = INFINITY;
+    new.excess += router->frail || router->limited; /* these bear no second surprise */
+    if (router->frail) new.surprises = INFINITY;
     if (s->counted < MOST_COUNTED) {
         s->counts[s->counted++] = new;
         return;
@@ -143,6 +142,8 @@ static void learn(const Outlook *o, Account *router, Entries *entries, double no
     for (int i = 0; i < entries->count; i++) stated += entries->at[i].stated;
     for (int i = 0; i < o->joined; i++) {
         Stream *s = o->streams[i];
+        bring_up_to_date(s, now);
+        s->has_met_tight |= router && (router->frail || router->limited || router->tightness > 1);
         float changes[MOST_COUNTED];
         double unforeseen = answered ? 1 - answered->chance : 0;
         for (int n = 0; n < s->counted; n++) {
@@ -156,7 +157,6 @@ static void learn(const Outlook *o, Account *router, Entries *entries, double no
         for (int n = 0; n < s->counted; n++)
             s->counts[n].excess = larger(s->counts[n].excess + changes[n], 0);
         if (unforeseen > 0) count_newcomer(s, router, unforeseen);
-        bring_up_to_date(s, now);
         s->recent += weight_in(s, o), s->trials += doubt, s->heard++;
         s->foreseen += smaller(stated, 1), s->came_true += answered && answered->stated;
         s->results += s->results < SCOUTS, s->is_answered |= router && !router->is_shadow;

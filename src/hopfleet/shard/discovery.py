@@ -19,12 +19,15 @@ from hopfleet.shard.requests import Request, toward
 DISCOVERY_S = 3.0  # RFC 4861
 # Of the burst: at first, and once a bunch has been seen.
 FIRST_PART, HELD_PART = 0.3, 0.2
+UNEVEN_HOPS = 2  # by which another flow's way may be shorter
 
 
 class Discovery:
     def __init__(self, outlook: Outlook) -> None:
         self._outlook, self._part = outlook, FIRST_PART
         self._is_needed: dict[int, bool] = {}  # by prefix, where that has shown
+        # Of the prefixes that hold probes up: the last hop heard, by vantage and by flow.
+        self._furthest: dict[int, dict[int, int]] = {}
         self._sent: dict[Address, list[Request]] = {}
         self._waiting: dict[Address, deque[Request]] = {}
         self._now = self._swept_at = 0.0
@@ -36,6 +39,7 @@ class Discovery:
             return False
         if is_full := len(sent) >= most:
             self._waiting.setdefault(flow.target, deque()).append(request)
+            self._furthest.setdefault(toward(flow), {})
         else:
             sent.append(request)
         return is_full
@@ -63,6 +67,7 @@ class Discovery:
         """An Address Unreachable. Return the others that may have come with it, if it was held for
         less than a whole discovery. Its router's slots must then be so much further apart."""
         self._is_needed[toward(flow)] = True
+        self._furthest.setdefault(toward(flow), {})
         if not prompt_s < result.rtt_ms / 1000 < DISCOVERY_S:
             return 0
         self._part = HELD_PART
@@ -70,15 +75,27 @@ class Discovery:
 
     def take_passage(self, request: Request) -> None:
         """A host has answered the probe, or the time for a late error is over."""
-        if not _falls_short(request):
-            self._is_needed.setdefault(toward(request.flow), False)
+        prefix = toward(request.flow)
+        if prefix not in self._is_needed and not self._falls_short(request):
+            self._is_needed[prefix] = False
+            self._furthest.pop(prefix, None)
+
+    def take_hop(self, flow: Flow, hop: int) -> None:
+        """A Time Exceeded."""
+        if (furthest := self._furthest.get(toward(flow))) is not None:
+            for key in flow.vantage, _key(flow):
+                furthest[key] = max(furthest.get(key, 0), hop)
 
     def _most_beside(self, request: Request) -> float:
         is_needed, is_dear = (
             self._is_needed.get(toward(request.flow)),
             self._outlook.dear_refuser(request),
         )
-        if (is_needed is False and not is_dear) or request.flags & ALIAS or _falls_short(request):
+        if (
+            (is_needed is False and not is_dear)
+            or request.flags & ALIAS
+            or self._falls_short(request)
+        ):
             return math.inf
         is_sure = not is_needed and sum([chance for a, chance in request.footprint if a]) >= SURE
         return 1 if is_dear else math.inf if is_sure else self._most(request.flow)
@@ -94,11 +111,17 @@ class Discovery:
         if not request.done:
             return True
         is_silent = request.value is not None and request.value.responder is None
-        return is_silent and self._now < request.slot + LATE_S and not _falls_short(request)
+        return is_silent and self._now < request.slot + LATE_S and not self._falls_short(request)
+
+    def _falls_short(self, request: Request) -> bool:
+        flow, hop = request.flow, request.hop_limit
+        if (furthest := self._furthest.get(toward(flow))) and (
+            hop <= furthest.get(flow.vantage, 0) - UNEVEN_HOPS or hop <= furthest.get(_key(flow), 0)
+        ):
+            return True
+        results = flow.results.items()
+        return any(at >= hop and each.outcome is Outcome.TIME_EXCEEDED for at, each in results)
 
 
-def _falls_short(request: Request) -> bool:
-    return any(
-        hop >= request.hop_limit and result.outcome is Outcome.TIME_EXCEEDED
-        for hop, result in request.flow.results.items()
-    )
+def _key(flow: Flow) -> int:
+    return hash((flow.vantage, flow.key))

@@ -120,7 +120,9 @@ class Outlook:
         if refuser and request.hop_limit >= hops:
             flags |= BEYOND
             surest = max([chance for address, chance in footprint if address], default=0)
-            if surest < SURE and (refuser in self._listed or self._gauges.learned_rate(refuser)):
+            is_known = refuser in self._listed or self._gauges.learned_rate(refuser)
+            is_tight = self._listed.get(refuser, self.usual).rate < self.usual.rate
+            if is_tight or (is_known and surest < SURE):
                 precautions += ((refuser, -1.0),)
         tight, hop, is_seeking = self._tight, request.hop_limit, bool(flags & SEEKING)
         if tight and (end := tight.may_answer(flow, hop, _before(flow, hop), is_seeking)):

@@ -79,6 +79,7 @@ class Witness:
             self._watch_for_overrun(router, request.slot)
         if router and is_hop and not request.flags & ALIAS:
             self._outlook.take_hop(flow, result)
+            self._discovery.take_hop(flow, request.hop_limit)
             if self._shadows.is_before_host(flow, request.hop_limit):
                 self._take_last_hop(flow, router)
 
