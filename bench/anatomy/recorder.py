@@ -45,7 +45,6 @@ STEPS = {
     "Arrivals.strangers": "arrivals",
     "ask_for_faces": "faces",
     "turn_back": "tree loops",
-    "list_branches": "unsteady",
     "Comparison._screen": "membership",
     "Comparison.fits": "membership",
     "Comparison._find_last_hops": "membership",

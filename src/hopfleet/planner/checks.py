@@ -73,7 +73,7 @@ async def _check_step(tracer: Tracer, tree: Tree, link: Link) -> None:
     for _ in range(constants.TRIES):  # a balancer may lead a flow past the router
         if _is_settled(tree, link.near):
             return
-        places = (tracer.draw_place(each, link.near.node) for each in (tree, tree.base) if each)
+        places = (k.draw_place(link.near.node, tracer.random) for k in (tree, tree.base) if k)
         if not (place := next(filter(None, places), None)):
             return
         flow = tracer.flow(tree, place[0])

@@ -93,7 +93,6 @@ LIKENESS = 0.8  # the share of its turns that a tree has from its precedent, not
 FOOTPRINT = 6  # routers; the budget learns the rest
 PAIRINGS = 3  # links from an interface, after which its router's speak for it
 TRIES, AIMED_TRIES = 3, 12  # flows: where most will do, and where they must pass one router
-AIMED_WAVES = 1, 1, 2, 8  # of those, as each may wait out silences
 FIRST_WALKS, MOST_WALKS = 64, 4_000  # at once in a shard; more would only wait for its CPU
 # Walks that each of a tree's first ones starts, and then each later one. Those that are under way
 # together cannot spare one another's probes.
@@ -105,7 +104,6 @@ SHARED_BY = 4  # vantages, from which on a step is written for the tree and not 
 CHECKED_FROM = 1.5
 COMMON_SILENCE = 0.05  # of a tree's vantages, from which on a silence is always measured
 SILENCE_TRIES = 8  # flows, of which one meets a silence that lies on one branch of three
-UNSTEADY_FLOWS = 10  # at a hop behind a per-packet balancer; they miss one in 60 of three branches
 SPOTS_AT_ONCE = 32  # of those probes, so that heat is known before a router has too many
 STRAGGLERS = 0.1  # of a tree's walks, which membership and grafting do not wait for
 
@@ -116,9 +114,6 @@ MOST_WAVES = 10  # of flows at one router; for 16 links of a rare one
 MOST_NEXT_HOPS = 128  # of a router toward one prefix; few balance over even half as many
 STEPS_BACK = 5  # from a reply off the tree; few branches are longer
 IDENTITY_S = 1.5  # until the keeper has judged a new link
-PAIRING_WAVES = 1, 1, 2, 8, 24  # for a way in and a face, which one branch of many may join
-DRAWS = 8  # of vantages, among which to find one that sees another face
-FEWEST_FACES = 24  # vantages asked at such a router, however few prefixes lie behind it
 
 # Routing classes
 

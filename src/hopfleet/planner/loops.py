@@ -77,12 +77,10 @@ class _Loop:
             tracer.finish_searches([key])
 
     def _vantages_by(self, near: Interface) -> Iterator[int]:
-        asked = 0
         while True:
             self._tree.refresh()
-            if not (place := self._tracer.draw_place(self._tree, near.node, asked)):
+            if not (place := self._tree.draw_place(near.node, self._tracer.random)):
                 return
-            asked |= 1 << place[0]
             yield place[0]
 
     def _flows_along(self, near: Interface, entries: set[Interface]) -> list[int]:

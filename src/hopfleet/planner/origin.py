@@ -146,12 +146,12 @@ class Origin:
     async def _span(self, prefix: int, difference: Difference | None = None) -> Route:
         crew, destination, tree = self._crew, self._destination, self._tree(prefix)
         bad = crew.census.vantages.bad
-        vantages = [v for v in range(len(crew.tracer.unlike)) if v not in bad]
+        vantages = [v for v in range(len(crew.tracer.graph.vantages)) if v not in bad]
         mostly: Future[None] = Future()
         spanned = self._tracer.tasks.spawn(crew.spanning.span(tree, vantages, mostly))
         await mostly
         destination.learn_networks()
-        size = len(self.prefixes)
+        size = len(self.prefixes) // (1 + len(self.routes))  # later classes are smaller
         route = Route(self._tracer, crew.spines, crew.table, tree, size, spanned, self._joined)
         self.routes.append(route)
         if difference:

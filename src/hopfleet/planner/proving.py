@@ -24,7 +24,7 @@ Pair: TypeAlias = tuple[Address, Address, int]  # near, far, and the silent hops
 # turns. With less than the second, the other end's repeats would grow out of proportion.
 SHARE, SPARED_SHARE = 0.35, 0.2
 FIRST_REPEATS = 3  # at each end of a suspect pair, at which most impostors fall
-WAVES, WIDEST_WAVE = 12, 48  # enough where a third of the replies are lost
+WAVES, WIDEST_WAVE = 7, 96  # enough where a third of the replies are lost
 LEAST_OVERLAP = 0.1  # of packets that seem to meet both ends; no proof of fewer would end in time
 KEPT_ENDS = 10_000  # a flow finds its next link soon or never
 
@@ -104,7 +104,7 @@ def _repeats(
 ) -> tuple[int, int]:
     """How often to ask each end, given its answers and losses so far. After losses, waves grow."""
     (own, own_lost), (other, other_lost) = spared, willing
-    least = (own + other) // 2 if own_lost + other_lost > 1 else 0
+    least = own + other if own_lost + other_lost > 1 else 0
     here = there = 1  # the two must answer in overlapping times
     while here + there < WIDEST_WAVE and (
         here + there < least or _weight(own + here, own_lost, other + there, other_lost) < needed

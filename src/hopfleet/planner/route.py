@@ -6,7 +6,6 @@ from itertools import takewhile
 
 from hopfleet.core.findings import Ending
 from hopfleet.core.tasks import Task
-from hopfleet.planner import constants
 from hopfleet.planner.census import End
 from hopfleet.planner.checks import check_steps
 from hopfleet.planner.faces import ask_for_faces
@@ -18,7 +17,6 @@ from hopfleet.planner.search import Search
 from hopfleet.planner.spines import Spines
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Tree
-from hopfleet.planner.unsteady import list_branches
 
 
 @dataclass(eq=False)
@@ -121,8 +119,6 @@ class Route:
             await spanned
             self._border.guess()
         await self._explore(self.tree, prefixes)
-        if not self.tree.loops:
-            self._tracer.pairings.start(list_branches(self._tracer, self.tree))
         self._entrances = self.tree.entrances()
         self._shown |= self._spines.write(self.tree)
         self._note_leader(self.tree)
@@ -151,4 +147,4 @@ class Route:
         if checks:
             await checks
         if not tree.loops:
-            await ask_for_faces(self._tracer, tree, constants.FEWEST_FACES + 2 * prefixes)
+            await ask_for_faces(self._tracer, tree, prefixes)

@@ -3,7 +3,6 @@
 import math
 from contextlib import suppress
 from dataclasses import dataclass, field
-from itertools import permutations
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import NAMELESS
@@ -12,6 +11,7 @@ from hopfleet.core.tasks import Group
 from hopfleet.planner import constants, effort
 from hopfleet.planner.effort import Aim, flows_due, stopping_point, width
 from hopfleet.planner.graph import THE_TARGET, Arc, Interface, Node, key_of
+from hopfleet.planner.pairing import bundles, likely_links
 from hopfleet.planner.probing import Flow, Unsent
 from hopfleet.planner.proving import router_of
 from hopfleet.planner.stepping import step_from
@@ -37,7 +37,6 @@ class _Tally(Aim):
     pending: int = 0
     lacks: set[Interface] = field(default_factory=set)  # next hops that it is thought to have
     lacks_since: int = 0  # so many had passed
-    vantages: int = 0  # a bit for each whose flow has passed
 
 
 def _leads_to(near: Node, far: Interface) -> bool:
@@ -68,9 +67,11 @@ class Search:
             tree.refresh()
             loose, tree.loose = dict.fromkeys(tree.loose), []
             await tracer.tasks.gather(self._tie(each, tree) for each in loose)
-            self._pair()
+            for arc, fars in likely_links(tracer.graph, tree):
+                self._enrol()
+                self._look_for(arc, fars)
             for tally in self._tallies.values():  # changes of identity may have widened its arcs
-                if not tally.sent and self._lacks(tally) > 0:
+                if self._lacks(tally) > 0:
                     self._start(tally, is_served=False)
             await self._group.finish()
             if not (tree.fresh or tree.loose):
@@ -109,12 +110,7 @@ class Search:
             is_slow = any(arc.between and arc.far.price < constants.DEAR for arc in arcs)
             if not (flows := tally.wave(self._lacks(tally) * (1 + wave * is_slow))):
                 break
-            asked, places = tally.vantages, []
-            for _ in range(flows):
-                if place := tracer.draw_place(self._tree, tally.at.node, asked * tally.has_new_arc):
-                    asked |= 1 << place[0]
-                    places.append(place)
-            if not places:
+            if not (places := self._places(self._tree, tally, flows)):
                 break
             await tracer.tasks.gather(self._send(tally, place) for place in places)
             self._enrol()
@@ -139,12 +135,16 @@ class Search:
         """Find a way on from a router that one of the two trees leads to."""
         tracer, tree = self._tracer, self._tree
         tally = self._tally(loose)
-        for wanted in range(1, len(constants.AIMED_WAVES) + 1):  # each may wait out silences
+        for wanted in 1, 2, 4:  # each may wait out silences
             tree.refresh()
             if loose.node in tree.next or tally.hits >= constants.TRIES:
                 return
-            places = [tracer.draw_place(known_to, loose.node) for _ in range(tally.wave(wanted))]
-            await tracer.tasks.gather(self._send(tally, place) for place in places if place)
+            places = self._places(known_to, tally, tally.wave(wanted))
+            await tracer.tasks.gather(self._send(tally, place) for place in places)
+
+    def _places(self, tree: Tree, tally: _Tally, flows: int) -> list[Place]:
+        drawn = (tree.draw_place(tally.at.node, self._tracer.random) for _ in range(flows))
+        return list(filter(None, drawn))
 
     def _tally(self, at: Interface) -> _Tally:
         fars = (arc.links[0].far.address for arc in self._tree.next.get(at.node, ()))
@@ -206,49 +206,6 @@ class Search:
             tally.is_running = True
             self._group.start(self._serve(tally, is_served))
 
-    def _pair(self) -> None:
-        """A router that answers from its egress has a link for each way in and each way out."""
-        tree = self._tree
-        tree.refresh()
-        egresses = {
-            near: bundles
-            for near, arcs in tree.next.items()
-            if (bundles := [k for k in self._bundles(arcs) if k[0].far.is_egress]) and near.before
-        }
-        beside: dict[Node, dict[Node, None]] = {}  # each egress, those of its router
-        for bundles in egresses.values():
-            for bundle in bundles:
-                for arc in bundle:
-                    beside.setdefault(arc.far, {}).update({each.far: None for each in bundle})
-        for bundles in egresses.values():
-            ways_out = {far: None for arcs in bundles for k in arcs for far in beside[k.far]}
-            self._look_for(bundles[0][0], [each for far in ways_out for each in far.interfaces])
-        # Egresses that all lead to one address make one node, and look like parallel links.
-        for far in dict.fromkeys(arc.far for arcs in tree.next.values() for arc in arcs):
-            is_funnel = far.is_tentative and len(far.interfaces) > constants.PAIRINGS
-            if (is_funnel and not tree.ends_at(far)) or (far.is_shared and self._overlaps(far)):
-                self._tracer.graph.part_before(far)
-                self._enrol()
-                for arc, other in self._overlaps(far):
-                    self._look_for(arc, [link.far for link in other.links])
-            self._share_forks(far)
-
-    def _share_forks(self, far: Node) -> None:
-        """Two ways into one address may be one balancer, whose search has served only one."""
-        tree, alike = self._tree, dict[tuple[Address, Interface], list[Arc]]()
-        for arc in tree.ways_in(far):
-            alike.setdefault((arc.links[0].near.identity, arc.links[0].far), []).append(arc)
-        for arc, other in (pair for arcs in alike.values() for pair in permutations(arcs, 2)):
-            if len(arc.near.arcs) == 1 and far.before:
-                forks = [k for k in tree.next[other.near] if k.far.before and not k.between]
-                self._look_for(arc, [each.links[0].far for each in forks])
-
-    def _overlaps(self, far: Node) -> list[tuple[Arc, Arc]]:
-        """Two ways in that share several of its addresses."""
-        self._tree.refresh()
-        wide = [k for k in self._tree.ways_in(far) if len(k.interfaces) > 1 and not k.between]
-        return [(a, b) for a, b in permutations(wide, 2) if len(a.interfaces & b.interfaces) > 1]
-
     def _look_for(self, arc: Arc, fars: list[Interface]) -> None:
         """Search an arc's near router for those that it is not yet known to lead to."""
         tracer, near = self._tracer, arc.near
@@ -261,22 +218,6 @@ class Search:
             tally.claimed += keys
             tracer.begin_searches(keys)
             self._start(tally, is_served=False)
-
-    def _bundles(self, arcs: list[Arc]) -> list[list[Arc]]:
-        """The egresses of one router share its flows as parallel links do. They have one identity,
-        or lead to one router."""
-        bundles: list[list[Arc]] = []
-        named: dict[Address | Node, list[Arc]] = {}
-        for arc in arcs:
-            names: list[Address | Node] = []
-            if arc.far.is_egress and not arc.between:
-                onward = self._tree.next.get(arc.far, ())
-                names = [arc.links[0].far.identity, *[each.far for each in onward]]
-            if not (bundle := next((named[name] for name in names if name in named), [])):
-                bundles.append(bundle)
-            bundle.append(arc)
-            named |= dict.fromkeys(names, bundle)
-        return bundles
 
     def _lacks(self, tally: _Tally, *, at_any_cost: bool = False) -> float:
         self._tree.refresh()
@@ -295,7 +236,7 @@ class Search:
         )
         lacking -= tally.passed
         if tally.has_new_arc and tally.passed < 2 * stopping_point(width(arcs)):
-            for bundle in self._bundles(arcs):
+            for bundle in bundles(arcs):
                 links, flows = width(bundle), sum([arc.flows for arc in bundle])
                 lacking = max(lacking, (flows_due(bundle) - flows) * width(arcs) / links)
                 if flows < stopping_point(links) / 2:
@@ -344,7 +285,7 @@ class Search:
 
     async def _follow(self, first: _Tally, flow: Flow, hop: int) -> set[Node]:
         """For as many hops as have a use for it. Returns the routers passed."""
-        tracer, tallies, vantage = self._tracer, self._tallies, flow.vantage
+        tracer, tallies = self._tracer, self._tallies
         passed: set[Node] = set()
         tally: _Tally | None = first
         with suppress(Unsent):
@@ -359,7 +300,6 @@ class Search:
                 for node in [link.near.node for link in links]:
                     if node not in passed and node in tallies:
                         tallies[node].passed += 1
-                        tallies[node].vantages |= 1 << vantage
                     passed.add(node)
                     if width(self._tree.next.get(node, [])) > constants.MOST_NEXT_HOPS:
                         self._endless.add(node)
@@ -368,7 +308,7 @@ class Search:
                 if not last or last.node in passed or hop >= constants.LONGEST_PATH:
                     break
                 tally = tallies.get(last.node)
-                if tally and self._lacks(tally) <= 0 and not self._is_unlike(tally, vantage):
+                if tally and self._lacks(tally) <= 0:
                     tally.resting.append((flow, hop))
                     break
         # A search that counted on this flow has ended, and the flow may have shown further links.
@@ -376,10 +316,6 @@ class Search:
             if tally.has_new_arc and not tally.pending and self._lacks(tally) > 0:
                 self._start(tally, is_served=False)
         return passed
-
-    def _is_unlike(self, tally: _Tally, vantage: int) -> bool:
-        met = tally.vantages
-        return tally.has_new_arc and bool(met) and not met & ~self._tracer.unlike[vantage]
 
     def _settle(self) -> None:
         tracer, done = self._tracer, []

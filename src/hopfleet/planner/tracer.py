@@ -20,7 +20,7 @@ from hopfleet.planner.graph import Arc, Graph, Interface, Link, Node
 from hopfleet.planner.probing import Flow, Flows, Footprint, Prober, Unsent
 from hopfleet.planner.proving import Pair, Proving, router_of
 from hopfleet.planner.stretches import Stretches
-from hopfleet.planner.tree import Destination, Evidence, Place, Tree
+from hopfleet.planner.tree import Destination, Evidence, Tree
 from hopfleet.planner.twofold import Twofold
 
 
@@ -59,7 +59,6 @@ class Tracer:
         self.stretches = Stretches(self.graph.end.node)
         self.forecast = Forecast(self.stretches)
         self.searched: set[int] = set()  # the keys of searches that are done, or under way here
-        self.unlike = [0] * len(job.vantages)  # a bit for each vantage that sees other faces
         self._stands_in: dict[Address | None, bool] = {}
         self.far_sighted: set[int] = set()  # vantages that have seen past their own routers
         self.gateways: dict[int, Result | None] = {}  # None for one that is silent
@@ -230,16 +229,6 @@ class Tracer:
 
     def is_doubted(self, arc: Arc) -> bool:
         return self.proving.doubted.issuperset(map(_pair, arc.links))
-
-    def draw_place(self, tree: Tree, node: Node, asked: int = 0) -> Place | None:
-        """Prefers a vantage that may see another face than all those with a bit in `asked`."""
-        first = None
-        for _ in range(constants.DRAWS if 0 < asked.bit_count() < constants.DRAWS else 1):
-            place = tree.draw_place(node, self.random)
-            if not place or not asked & ~self.unlike[place[0]]:
-                return place
-            first = place if not first or asked >> first[0] & 1 else first
-        return first
 
     def claim(self, *parts: int) -> int | None:
         """The key of a search that nobody has begun."""
