@@ -30,7 +30,7 @@ class CensusAlone:
             kind = like[-1] if like[0] == "census" else like[0]
             while isinstance(kind, tuple):
                 kind = kind[0]
-            kinds[kind] += 1
+            kinds["descents" if isinstance(kind, int) else kind] += 1
             return probe(flow, hop, footprint, like, wait_s)
 
         prober.probe = counted

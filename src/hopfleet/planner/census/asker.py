@@ -130,15 +130,15 @@ class Asker:
         self.least_wait_s = 0.0
         self._traces = 0
 
-    def next_rank(self, *, is_begun: bool) -> int:
+    def next_rank(self, *, is_descent: bool = False) -> int:
         """The bulk of a block yields to its spanning, and goes before its grafts and searches.
-        A prefix that another vantage has begun goes first: a crash would lose that work."""
+        An inquiry is a chain of probes that others wait for, so it passes the descents."""
         self._traces += 1
-        is_bulk = self._traces > 2 * constants.FIRST_ENDS  # which no other probe waits for
-        return self._rank + (2 - is_begun) * is_bulk
+        is_bulk = self._traces > 2 * constants.FIRST_ENDS
+        return self._rank + (1 + is_descent) * is_bulk
 
-    def new_trace(self, prefix: int, *, roam: bool = False, is_begun: bool = False) -> Trace:
-        flows, rank = self.context.flows, self.next_rank(is_begun=is_begun)
+    def new_trace(self, prefix: int, *, roam: bool = False) -> Trace:
+        flows, rank = self.context.flows, self.next_rank()
         flow = (flows.draw if roam else flows.steady)(self.vantage, prefix, rank)
         # Older results are a predecessor's, more of which could answer a second look at once.
         return Trace(flow, self.context.prober.now)

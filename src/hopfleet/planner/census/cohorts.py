@@ -20,6 +20,7 @@ from hopfleet.planner.census.descents import TICK_S, Descent, Descents, Sight
 from hopfleet.planner.census.followers import Model
 from hopfleet.planner.census.inquiry import Begun, Inquiry, Precedents
 from hopfleet.planner.census.opinions import Opinion
+from hopfleet.planner.census.rivals import Rivals
 from hopfleet.planner.census.view import Lengths, View
 from hopfleet.planner.census.views import Views
 from hopfleet.topology.ends import End
@@ -44,7 +45,7 @@ class _Cohort:
     models: list[Model]  # the first vantage's trace, and any second one's
     waiting: list[int] | None = field(default_factory=list)  # rows, until the pioneer has ended
     winner: Model | None = None  # unless a second opinion is wanted
-    is_outvoted: bool = False  # so that one must be fit to win
+    is_beaten: bool = False  # by another router, so that a second opinion needs its own long look
     lengths: defaultdict[View, Lengths] = field(default_factory=lambda: defaultdict(Lengths))
 
 
@@ -89,14 +90,32 @@ class Cohorts:
         if self._left:
             await self._ended
         self._known.clear()  # they lead back here, and a shard collects no cycles
-        # A sample speaks for the others only if nothing has spoken against their router.
-        fell = [it.number for it in self._cohorts if not it.models[0].record.is_undisputed]
-        rows = np.flatnonzero(self._is_spared & np.isin(self._first, fell)).tolist()
-        await self._tasks.each(rows, self._ask_after_all, min(len(rows), constants.WIDEST_WINDOW))
+        await self._ask_spared()
 
-    async def _ask_after_all(self, row: int) -> None:
-        begun = self._begun(row, self._cohorts[self._first[row]].models)
-        await self._block.trace(self._prefixes[row], begun)
+    async def _ask_spared(self) -> None:
+        """Give second opinions after all, where their sample has spoken against a router."""
+        rivals, reached = Rivals(self._context, self._views), defaultdict[int, list[_Cohort]](list)
+        for cohort in self._cohorts:
+            if len(cohort.models) == 1 and cohort.models[0].opinion.trace.arrival:
+                reached[id(cohort.models[0].record)].append(cohort)
+
+        async def check(cohort: _Cohort) -> None:
+            [model] = cohort.models
+            controls = [
+                (self._prefixes[row], each.models[0].opinion.trace)
+                for each in reached[id(model.record)]
+                for row in np.flatnonzero(self._first == each.number)
+            ]
+            if model.record.is_refuted or not await rivals.are_level(model.opinion, controls):
+                rows = np.flatnonzero(self._is_spared & (self._first == cohort.number)).tolist()
+                await self._tasks.each(rows, ask, min(len(rows), constants.WIDEST_WINDOW))
+
+        async def ask(row: int) -> None:
+            begun = self._begun(row, self._cohorts[self._first[row]].models)
+            await self._block.trace(self._prefixes[row], begun)
+
+        sparing = np.unique(self._first[self._is_spared])
+        await self._tasks.gather(check(self._cohorts[number]) for number in sparing)
 
     def _begin(self, row: int) -> None:
         last = self._forecast(prefix := self._prefixes[row])
@@ -111,7 +130,7 @@ class Cohorts:
             self._known[key].wait_s = constants.DISCOVERY_S  # or a late refusal would come often
             self._known[key].look = constants.LONG_LOOK
         self._times[row, 0] = self._prober.now
-        self._descents.start(self._known[key], row, prefix, is_begun=False)
+        self._descents.start(self._known[key], row, prefix)
 
     def _make_room(self) -> None:
         self._window.leave()
@@ -120,8 +139,9 @@ class Cohorts:
             self._context.bulk.leave()
 
     def _take_first(self, descent: Descent, row: int, sight: Sight | None, sent: float) -> None:
-        if self._prober.now - self._times[row, 0] < QUEUED_S:
-            self._window.width = min(self._window.width + GROWTH, constants.WIDEST_WINDOW)
+        has_queued = self._prober.now - self._times[row, 0] > QUEUED_S
+        width = max(self._window.width + (-0.5 if has_queued else GROWTH), constants.FIRST_PREFIXES)
+        self._window.width = min(width, constants.WIDEST_WINDOW)
         self._make_room()
         self._times[row, 0] = sent
         self._sort(descent, row, sight, None)
@@ -161,9 +181,12 @@ class Cohorts:
         verdict = inquiry.verdict if inquiry else None
         holds = found[: len(models)] == [model.opinion.end for model in models]
         if verdict and holds:
-            cohort.is_outvoted = verdict.end != found[0]
-            if len(models) > 1 or len(found) == 1:
-                fit = models[: len(models) - is_brief]
+            first = models[0]
+            cohort.is_beaten = first.record.is_refuted or verdict.network != first.opinion.network
+            fit = models[: len(models) - (is_brief and cohort.is_beaten)]
+            # A refusal that only the loser drew may have been lost for the winner.
+            is_alike = len({not model.opinion.trace.refusal for model in models}) == 1
+            if is_alike and (len(models) > 1 or len(found) == 1):
                 cohort.winner = next((it for it in fit if it.opinion.end == verdict.end), None)
             for each in waiting:
                 self._join(each, cohort)
@@ -181,9 +204,10 @@ class Cohorts:
         is_usual = view.is_usual(trace, model.record) and end.last_hop not in self._views.stops
         if not is_usual or (len(models) > 1 and not winner):
             return self._hand_over(row, self._begun(row, models))
+        if len(models) == 1:
+            self._first[row] = cohort.number
         if winner:
             return self._end(row, winner, models.index(winner))
-        self._first[row] = cohort.number
         self._ask_second(row, cohort)
 
     def _ask_second(self, row: int, cohort: _Cohort) -> None:
@@ -199,6 +223,7 @@ class Cohorts:
         if not (view := choose([own.vantage], precedents.rivals.get(address))):
             return self._hand_over(row, self._begun(row, [model]))
         if is_spared and trace.refusal:  # which no probe passes, so its second look must serve
+            self._is_spared[row] = True
             return self._end(row, model, 0, view)
         other = precedents.counterparts.get((address, view.vantage))
         guess = (other.last_hop, cohort.lengths[view].longest or other.hop) if other else (None, 0)
@@ -208,7 +233,7 @@ class Cohorts:
             likely = [(guess[0] or address, 1.0)] if trace.refusal else None
             descent = Descent(view, "second", self._take_second, {hop: likely}, guess, address)
             descent.wait_s = constants.DISCOVERY_S * trace.is_late()
-            descent.look = constants.LONG_LOOK if cohort.is_outvoted else 1
+            descent.look = constants.LONG_LOOK if cohort.is_beaten else 1
             descent.comes_down, self._known[key] = not is_spared, descent
         self._descents.start(self._known[key], row, self._prefixes[row])
 

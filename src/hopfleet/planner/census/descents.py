@@ -96,8 +96,8 @@ class Descents:
         self._new: deque[tuple[Descent, int, int, int]] = deque()
         self._is_running, self._ending = False, NONE
 
-    def start(self, descent: Descent, tag: int, prefix: int, *, is_begun: bool = True) -> None:
-        self._new.append((descent, tag, prefix, descent.view.asker.next_rank(is_begun=is_begun)))
+    def start(self, descent: Descent, tag: int, prefix: int) -> None:
+        self._new.append((descent, tag, prefix, descent.view.asker.next_rank(is_descent=True)))
         self._waves.wake()
         if not self._is_running:
             self._is_running = True
@@ -109,6 +109,7 @@ class Descents:
         flow.results = {hop: it for hop, it in flow.results.items() if row["asked"] >> hop & 1}
         is_whole = len(flow.results) == int(row["asked"]).bit_count()
         if is_whole and self._vantages.has_heard_since(flow.vantage, row["began"]):
+            flow.rank = self._descents[row["descent"]].view.asker.next_rank()
             return Trace.so_far(flow, float(row["began"]))
         return None
 

@@ -3,6 +3,7 @@
 from bisect import bisect_left
 from collections.abc import Sequence
 from dataclasses import replace
+from itertools import count
 from typing import Protocol
 
 import numpy as np
@@ -16,6 +17,7 @@ from hopfleet.planner.census.descents import Descent, Descents, Sight
 from hopfleet.planner.census.inquiry import Begun
 from hopfleet.planner.census.opinions import Opinion
 from hopfleet.planner.census.repeat import Repeat
+from hopfleet.planner.census.review import SIFTED_AT_ONCE
 from hopfleet.planner.census.second_looks import SecondLooks
 from hopfleet.planner.census.view import REFUSAL_S, View
 from hopfleet.planner.probing import Footprint
@@ -40,7 +42,7 @@ class Model:
     def begun(self, prefix: int, since: float) -> Begun:
         """The prefix's own trace."""
         view = self.opinion.view
-        trace = self.opinion.trace.copy(view.asker.new_trace(prefix, is_begun=True).flow)
+        trace = self.opinion.trace.copy(view.asker.new_trace(prefix).flow)
         trace.since = since
         return view, trace
 
@@ -69,7 +71,7 @@ class Followers:
         self._prefixes = sorted(prefixes)
         self._model = np.full(len(prefixes), NONE, np.int32)
         self._state = np.full(len(prefixes), _LASTED, np.uint8)
-        self._time = np.zeros(len(prefixes))  # of the first look, and then of the second
+        self._since = np.zeros(len(prefixes))
         self._is_long = np.zeros(len(prefixes), bool)  # the second look
         self._models: list[tuple[Model, View | None]] = []
         self._numbers: dict[tuple[Model, View | None], int] = {}
@@ -81,7 +83,7 @@ class Followers:
         if key not in self._numbers:
             self._numbers[key] = len(self._models)
             self._models.append(key)
-        self._model[row], self._time[row] = self._numbers[key], since
+        self._model[row], self._since[row] = self._numbers[key], since
         if model.repeat.since is not None:
             self._state[row] = _YOUNG
             self._note(row, since)
@@ -96,26 +98,33 @@ class Followers:
         if self._state[row] != _LASTED:
             repeat = self._models[self._model[row]][0].repeat
             answer = repeat.answer._replace(flow=self._flow(prefix))
-            repeat = replace(repeat, answer=answer, since=self._time.item(row))
+            repeat = replace(repeat, answer=answer, since=self._since.item(row))
         self._model[row], self._state[row] = NONE, _LASTED
         return repeat
 
-    def release_doubtful(self) -> None:
+    async def release_doubtful(self) -> None:
         """Those for which what has been learned since calls for more than a second look."""
         rows = np.flatnonzero((self._model != NONE) & (self._state == _LASTED))
-        rows = rows[np.lexsort((self._time[rows], self._model[rows]))]
+        rows = rows[np.lexsort((self._since[rows], self._model[rows]))]
+        sifted = count(1)
         for alike in np.split(rows, np.flatnonzero(np.diff(self._model[rows])) + 1):
             for row in alike:  # the earlier its second look, the more can have put it in doubt
-                model, prefix = self._models[self._model[row]][0], self._prefixes[row]
-                if not model.opinion.trace.is_open():
+                if next(sifted) % SIFTED_AT_ONCE == 0:
+                    await self._prober.sleep(0)
+                if self._model[row] != NONE and not self._release_if_doubtful(row):
                     break
-                view, trace = model.begun(prefix, self._time.item(row))
-                hops = view.long_look(trace) if self._is_long[row] else model.late_hops
-                trace.count_silences(hops, trace.since)
-                if not view.is_in_doubt(trace, widely=True):
-                    break
-                self.drop(prefix)
-                self._owner.review((view, trace))
+
+    def _release_if_doubtful(self, row: int) -> bool:
+        model, prefix = self._models[self._model[row]][0], self._prefixes[row]
+        if not model.opinion.trace.is_open():
+            return False
+        view, trace = model.begun(prefix, self._since.item(row))
+        hops = view.long_look(trace) if self._is_long[row] else model.late_hops
+        trace.count_silences(hops, outages.due(trace.since) if hops else 0.0)
+        if is_in_doubt := view.is_in_doubt(trace, widely=True):
+            self.drop(prefix)
+            self._owner.review((view, trace))
+        return is_in_doubt
 
     def _flow(self, prefix: int) -> int:
         return steady_flow(self._context.flows.address(prefix))
@@ -128,7 +137,7 @@ class Followers:
     async def _look_again(self) -> None:
         while self._state.any():
             known: dict[tuple[int, bool], Descent] = {}
-            is_due = (self._state == _YOUNG) & outages.has_lasted(self._time, self._prober.now)
+            is_due = (self._state == _YOUNG) & outages.has_lasted(self._since, self._prober.now)
             self._state[rows := np.flatnonzero(is_due)] = _ASKED
             for row, number in zip(rows.tolist(), self._model[rows].tolist(), strict=True):
                 prefix, (model, rival) = self._prefixes[row], self._models[number]
@@ -174,13 +183,13 @@ class Followers:
         if model.repeat.is_silence:
             record.count_retry(now, recovered=False)
             self._is_long[row] = len(descent.first) >= constants.LONG_LOOK
-        self._state[row], self._time[row] = _LASTED, sent
+        self._state[row] = _LASTED
         self._note(row, None)
 
     def _release(self, descent: Descent, row: int, model: Model, rival: View | None) -> None:
         """Its second look has drawn other replies than its first."""
         prefix, late, top = self._prefixes[row], self._descents.trace(), model.sight.top
-        view, trace = own = model.begun(prefix, self._time.item(row))
+        view, trace = own = model.begun(prefix, self._since.item(row))
         if rival:
             return self._owner.retrace(prefix, [own, (rival, late)] if late else [own])
         if late and model.repeat.is_silence:

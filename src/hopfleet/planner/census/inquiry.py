@@ -74,9 +74,11 @@ class Inquiry:
         if first.trace.turn:  # which says nothing of the prefixes that do not loop
             return
         record.counterparts |= {it.address for it in self.opinions[1:] if is_usual(first, it)}
-        if not verdict or verdict.address != first.address:
-            record.is_outvoted = True
-            if not (verdict and is_usual(first, verdict)) or await self._views.is_blind(first):
+        if not verdict:
+            record.is_refuted = True
+        elif verdict.address != first.address:
+            record.rivals[verdict.address] = verdict.end
+            if not is_usual(first, verdict) or await self._views.is_blind(first):
                 record.is_refuted = True
 
     async def canvass(self) -> Opinion | End:
@@ -111,7 +113,8 @@ class Inquiry:
     async def _confirm(self, first: Opinion) -> Opinion | None:
         jury, disputes, end = self._jury, self._precedents.disputes, first.end
         if end.ending is Ending.LOOP and first.record.ends and first.record.is_undisputed:
-            if self._context.spares_second_opinion(first.address):
+            is_stop = first.address in self._views.stops
+            if not is_stop and self._context.spares_second_opinion(first.address):
                 return first
         elif end.ending is Ending.DARK:
             row = self._prefix, end.ending, end.vantage, end.hop, end.last_hop
@@ -263,8 +266,7 @@ class Inquiry:
         stays cut off."""
         counterparts = self._precedents.counterparts
         for _ in range(constants.FEW_TRIES):
-            is_begun = bool(first) or number is not None
-            trace = begun or view.asker.new_trace(self._prefix, is_begun=is_begun)
+            trace = begun or view.asker.new_trace(self._prefix)
             if number is not None:
                 trace.flow.number = number
             trace.twin = first.address if first and trace.names_router(first.address) else None

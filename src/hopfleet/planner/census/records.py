@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from hopfleet.core.addresses import Address
 from hopfleet.core.tasks import Task, Turnstile
 from hopfleet.planner import constants
+from hopfleet.topology.ends import End
 
 
 @dataclass(slots=True)
@@ -25,7 +26,7 @@ class Record:
     is_next_to_hosts: bool = False  # and has stayed there when it was asked again
     seems_at_host: bool = False  # or a destination's answer, where something may hide routers
     leads_to_hosts: bool = False  # however many silent routers lie between
-    is_outvoted: bool = False  # another vantage's end has won, though it may be the same router
+    rivals: dict[Address, End] = field(default_factory=dict)  # other vantages' ends that have won
     is_refuted: bool = False  # another vantage has got further toward one of its prefixes
     counterparts: set[Address] = field(default_factory=set)  # other vantages' ends, no further
     refusals: int = 0
@@ -37,7 +38,8 @@ class Record:
 
     @property
     def is_undisputed(self) -> bool:
-        return not self.is_refuted and (self.leads_to_hosts or not self.is_outvoted)
+        """Or a target that answers can show its rivals to be its own addresses."""
+        return not self.is_refuted and (self.leads_to_hosts or not self.rivals)
 
     @property
     def has_refused(self) -> bool:

@@ -20,7 +20,7 @@ class Review:
         self,
         context: Context,
         retrace: Callable[[int, list[Begun]], Work[object]],
-        collect: Callable[[], None],
+        collect: Callable[[], Work[None]],
     ) -> None:
         self._context, self._tasks = context, context.prober.tasks
         self._retrace, self._collect = retrace, collect
@@ -35,7 +35,7 @@ class Review:
         """Ask past the doubtful ends again, until a whole sweep finds nothing. A router with a
         tight limit would have answered at least one probe of it."""
         while True:
-            self._collect()
+            await self._collect()
             prefixes = [prefix for prefix in self.open if prefix not in other_than]
             doubtful = await self._doubtful(prefixes, widely=False)
             if not (doubtful := doubtful or await self._doubtful(prefixes, widely=True)):

@@ -275,13 +275,15 @@ class Stops:
     async def _hear(self, view: View, prefix: int, end: End) -> Opinion | None:
         """None if it sees nothing, or stays cut off."""
         for _ in range(constants.FEW_TRIES):
-            trace = view.asker.new_trace(prefix, is_begun=True)
+            trace = view.asker.new_trace(prefix)
             await view.window.enter(0)
             try:
                 hop = (view.start or max(round(self._context.usual_start), end.hop + 1)) - 1
                 if (longer := self._longer[view.vantage, end.vantage]).counts:
                     hop = min(hop, max(end.hop + longer.longest, 1))
-                await view.approach(trace, end._replace(hop=hop))
+                await view.approach(
+                    trace, end._replace(hop=hop), is_late=end.ending is Ending.UNREACHABLE
+                )
                 longer.add(view.end_of(trace).hop - end.hop)
                 if self._share > 1:
                     await _meet_silences(view, trace)

@@ -207,10 +207,11 @@ class View:
             if trace.is_at_host() and not record.is_next_to_hosts:
                 await self._ask_host_again(trace, record)
             await self._ask_for_refusal(trace, top)
-            if record.is_trusted or not await self._look_first(trace, top, record):
-                await self._look_far(trace, top)
-                if self._is_fickle and trace.ends_at(top) and record.ends < constants.USUAL_ENDS:
-                    await self._take_usual(trace)
+            await self._look_far(trace, top)
+            is_first = not record.is_trusted and await self._look_first(trace, top, record)
+            is_early = not is_first and record.ends < constants.USUAL_ENDS
+            if self._is_fickle and trace.ends_at(top) and is_early:
+                await self._take_usual(trace)
             await self._insist(trace, top, 1, constants.SHORT_LOOK)
             if trace.top == top:
                 break
@@ -257,9 +258,7 @@ class View:
         try:
             if record.is_trusted:
                 return False
-            await self._look_far(trace, top)
-            if trace.ends_at(top):
-                await self._repeat(trace)
+            await self._repeat(trace)
             await self._insist(trace, top, constants.FEW_TRIES, 1)
             record.is_trusted |= trace.ends_at(top)
             return True
@@ -446,7 +445,8 @@ class View:
             record.has_late_look |= is_late
         elif trace.sweeps > 1 and record.has_refused and not record.passes:
             hops = hops[:1]  # a lost refusal is all that is left to find
-        wait_s = 0 if trace.arrival else REFUSAL_S
+        may_be_refused = trace.sweeps <= self._quiet_sweeps(trace) or top in self._rested_at
+        wait_s = 0 if trace.arrival else REFUSAL_S if may_be_refused else constants.LATE_REPLY_S
         await self._ask_past(trace, hops, wait_s)
         await self._insist(trace, top, 1, 1)
         if trace.ends_at(top):
@@ -477,7 +477,7 @@ class View:
     async def find_change(self, prefix: int, repeat: Repeat) -> Result | None:
         """None if the probe draws the answer that it once did."""
         trace, results, router = (
-            self.asker.new_trace(prefix, is_begun=True),
+            self.asker.new_trace(prefix),
             [],
             self._context.router,
         )
