@@ -30,7 +30,7 @@ def test_few_prefixes_need_an_inquiry(monkeypatch):
 
 
 def test_four_targets_take_little_longer_than_an_outage():
-    assert count_right(Drawing().sites("core agg edge", 1, 4, [Fate.DARK])).prober.now < 60
+    assert count_right(Drawing().sites("core agg edge", 1, 4, [Fate.DARK])).prober.now < 65
 
 
 @pytest.mark.parametrize("at_s", [4, 9, 14, 50])

@@ -131,11 +131,10 @@ class Asker:
         self._traces = 0
 
     def next_rank(self, *, is_descent: bool = False) -> int:
-        """The bulk of a block yields to its spanning, and goes before its grafts and searches.
-        An inquiry is a chain of probes that others wait for, so it passes the descents."""
+        """A block's first traces pass all others, since a long chain follows them. Its bulk yields
+        to its spanning, and goes before its grafts and searches. Inquiries pass descents."""
         self._traces += 1
-        is_bulk = self._traces > 2 * constants.FIRST_ENDS
-        return self._rank + (1 + is_descent) * is_bulk
+        return self._rank + 1 + is_descent if self._traces > constants.FIRST_PREFIXES else 0
 
     def new_trace(self, prefix: int, *, roam: bool = False) -> Trace:
         flows, rank = self.context.flows, self.next_rank()
@@ -157,9 +156,6 @@ class Asker:
         if guess and twin and router(twin) != router(guess):
             return *footprint, (twin, footprint[0][1])
         return footprint
-
-    def is_bulk(self, trace: Trace) -> bool:
-        return trace.flow.rank > self._rank
 
     async def ask(
         self,

@@ -22,7 +22,7 @@ from hopfleet.planner.census.view import View
 from hopfleet.planner.probing import Footprint
 from hopfleet.planner.waves import TARGET, Replies, Waves
 
-TICK_S = 0.05  # a plan takes some 0.3 ms, however few rows it has
+TICK_S = 0.1  # a plan takes about a millisecond, however few rows it has
 BEGUN_AT_ONCE = 500  # rows in a tick; a shard that stalls misses its slots
 
 _FIRST, _DOWN, _UP, _PAST = range(4)  # why a probe is sent
@@ -93,6 +93,7 @@ class Descents:
         self._waves = Waves(context.prober, context.flows, "census")
         self._rows = np.zeros(0, _ROW)  # one without a descent is free
         self._descents: dict[int, Descent] = {}  # that have rows
+        self._users: Counter[int] = Counter()  # those rows
         self._new: deque[tuple[Descent, int, int, int]] = deque()
         self._is_running, self._ending = False, NONE
 
@@ -127,6 +128,7 @@ class Descents:
         while len(rows := np.flatnonzero(self._rows["descent"] == 0)[: len(new)]) < len(new):
             self._rows = np.append(self._rows, np.zeros(len(new) + len(self._rows), _ROW))
         self._descents |= {id(descent): descent for descent, *_ in new}
+        self._users.update(id(descent) for descent, *_ in new)
         table, now, blank = self._rows, self._prober.now, Sight()
         table[rows] = [
             (*blank, tag, descent.view.vantage, prefix, rank, 0, id(descent), 0, 0, False, now, now)
@@ -275,8 +277,8 @@ class Descents:
             descent.on_done(descent, tag, Sight._make(sight) if is_plain else None, sent)
         self._waves.close(rows)
         self._rows["descent"][rows] = 0
-        for key in np.setdiff1d(it["descent"], self._rows["descent"]).tolist():
-            del self._descents[key]
+        self._users -= Counter(it["descent"].tolist())
+        self._descents = {key: self._descents[key] for key in self._users}
 
 
 def _between(first: Array | int, last: Array) -> Array:

@@ -121,10 +121,11 @@ class Followers:
         view, trace = model.begun(prefix, self._since.item(row))
         hops = view.long_look(trace) if self._is_long[row] else model.late_hops
         trace.count_silences(hops, outages.due(trace.since) if hops else 0.0)
-        if is_in_doubt := view.is_in_doubt(trace, widely=True):
-            self.drop(prefix)
-            self._owner.review((view, trace))
-        return is_in_doubt
+        if not view.is_in_doubt(trace, widely=True):
+            return False
+        self.drop(prefix)
+        self._owner.review((view, trace))
+        return True
 
     def _flow(self, prefix: int) -> int:
         return steady_flow(self._context.flows.address(prefix))

@@ -145,19 +145,23 @@ class Inquiry:
         return await self._argue(first, second)
 
     async def _argue(self, first: Opinion, second: Opinion | None) -> Opinion | None:
-        async def third() -> Opinion | None:
-            return await self._finish(first, await self._hear(first))
-
-        both = await self._context.prober.tasks.gather([self._finish(first, second), third()])
-        others = list(filter(None, both))
-        if (verdict := await self._decide([first, *others])) and others:
+        """Only an opinion that would win needs a long look, or all do if none would."""
+        others = list(filter(None, [second, await self._hear(first)]))
+        while True:
+            verdict = await self._decide([first, *others])
+            due = [each for each in others if each.is_brief and verdict in (each, None)]
+            if not due:
+                break
+            finished = await self._context.prober.tasks.gather(self._finish(first, e) for e in due)
+            others = [*filter(None, finished), *(each for each in others if each not in due)]
+        if verdict and others:
             rival = verdict if verdict is not first else await self._best_witness(others)
             self._precedents.rivals[first.address] = rival.view.vantage
         return verdict
 
     async def _finish(self, first: Opinion, other: Opinion | None) -> Opinion | None:
-        """Make a brief opinion a candidate, unless it adds nothing. Or else the next vantage's."""
-        while other and other.is_brief and not self._adds_nothing(first, other):
+        """Make a brief opinion whole, or else the next vantage's."""
+        while other and other.is_brief:
             view, trace, _, _ = other
             try:
                 await view.finish(trace)
@@ -185,7 +189,7 @@ class Inquiry:
         if others and all(jury.agree(first, each) for each in others):
             return first
         sound = await self._sound(opinions)
-        if all(each.is_brief for each in sound):
+        if not sound:
             return await self._decide_among_blind(opinions)
         if len(sound) > 1:
             await tasks.gather(map(self._look_back, sound))
@@ -198,11 +202,10 @@ class Inquiry:
     async def _decide_among_blind(self, opinions: list[Opinion]) -> Opinion | None:
         """A router on everyone's way can be a last hop too, as when all targets lie behind it."""
         views = self._views
-        opinions = [each for each in opinions if not each.trace.is_rewritten()]
-        candidates = [each for each in opinions if not each.is_brief]
+        candidates = [each for each in opinions if not each.trace.is_rewritten()]
         if hosts := [each for each in candidates if each.record.seems_at_host]:
             return self._jury.best(hosts)
-        pairs = [(a, b) for a in candidates for b in opinions if a is not b]
+        pairs = [(a, b) for a in candidates for b in candidates if a is not b]
         if agreed := [a for a, b in pairs if self._jury.may_be_one(a, b)]:
             return agreed[0]
         far = [each for each in candidates if each.end.hop > constants.OWN_HOPS]
@@ -300,14 +303,6 @@ class Inquiry:
             await view.approach(trace, self._likely_end(view, first), is_late=is_late)
         finally:
             view.window.leave()
-
-    def _adds_nothing(self, first: Opinion, other: Opinion | None) -> bool:
-        """Whether it has come to a router past which a long look has been taken already."""
-        if other is None or not self._jury.is_usual(first, other):
-            return False
-        dispute = self._precedents.disputes.get((first.address, other.address))
-        has_lost = dispute is not None and dispute.done and dispute.value == first.address
-        return has_lost or self._jury.agree(first, other)
 
     def _likely_end(self, view: View, first: Opinion | None) -> End | None:
         if first:

@@ -20,7 +20,7 @@ class Opinion(NamedTuple):
     view: View
     trace: Trace
     end: End
-    is_brief: bool  # it has had no long look, so it is a vote and no candidate
+    is_brief: bool  # it has had no long look, which it needs before it can win
 
     @staticmethod
     def of(view: View, trace: Trace, *, is_brief: bool = False) -> "Opinion | None":
@@ -113,4 +113,4 @@ class Jury:
                 one.end.hop if votes == 1 else one.trace.refusal is not None,
             )
 
-        return max(opinions, key=lambda one: (not one.is_brief, weight(one)))
+        return max(opinions, key=weight)

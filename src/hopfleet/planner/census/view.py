@@ -123,7 +123,7 @@ class View:
             is_near = is_placed or hop >= min(self._lengths.counts, default=math.inf) - 1
             # Others wait for a view's first traces, and one short path is no guide for them.
             is_astray = len(trace.misses) > constants.HOPS_AT_ONCE and not is_placed
-            is_astray &= not self.asker.is_bulk(trace)
+            is_astray &= not trace.flow.rank
             count = 1 if is_near and not is_astray else constants.HOPS_AT_ONCE
             hops = range(hop, max(hop - count, 0), -1)
             await self.asker.ask(trace, hops, ("down", is_placed), at)
@@ -445,8 +445,7 @@ class View:
             record.has_late_look |= is_late
         elif trace.sweeps > 1 and record.has_refused and not record.passes:
             hops = hops[:1]  # a lost refusal is all that is left to find
-        may_be_refused = trace.sweeps <= self._quiet_sweeps(trace) or top in self._rested_at
-        wait_s = 0 if trace.arrival else REFUSAL_S if may_be_refused else constants.LATE_REPLY_S
+        wait_s = 0 if trace.arrival else REFUSAL_S
         await self._ask_past(trace, hops, wait_s)
         await self._insist(trace, top, 1, 1)
         if trace.ends_at(top):
