@@ -80,6 +80,7 @@ def main():
     parser.add_argument("--profile", default="plain")
     parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE")
     parser.add_argument("--cold", action="store_true", help="later rounds do not know the first")
+    parser.add_argument("--repair", action="store_true", help="then map it with the link again")
     parser.add_argument("--work", type=Path, help="keep the maps here, and use them again")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
@@ -91,6 +92,8 @@ def main():
             for link in network.busiest_links(options.links):
                 new = mapped(network.without_link(link), work / str(link), previous)
                 judge(network, link, old, new)
+                if options.repair:
+                    judge(network, link, new, mapped(network, work / f"{link}-up", new.directory))
 
 
 if __name__ == "__main__":

@@ -88,6 +88,17 @@ def test_a_branch_was_only_missed_if_its_link_is_there_and_a_flow_held(
     assert changes(built(tmp_path, old, new), (0, 0)) == [expected]
 
 
+@pytest.mark.parametrize(("flows", "expected"), [(2, ["unconfirmed"]), (20, [])])
+def test_a_branch_is_not_new_if_it_drew_none_of_many_repeated_flows(tmp_path, flows, expected):
+    old, new = traced([1, 2, 3, 8, 9]), traced([1, 2, 3, 8, 9])
+    for flow in range(flows):
+        for sketch in old, new, old, new:  # a probe that was sent again is no further flow
+            sketch.probe(0, 0, [1, 2, 3], flow=flow)
+    new.probe(0, 0, [1, 2, 4, 7, 9], flow=99)
+    new.link([2, 4, 7, 9])
+    assert changes(built(tmp_path, old, new), (0, 0)) == [expected]
+
+
 @pytest.mark.parametrize(("flow", "expected"), [(0, ["latency"]), (1, [])])
 def test_the_same_flow_has_become_slower(tmp_path, flow, expected):
     old, new = traced([1, 2, 9], rtt_ms=130), traced([1, 2, 9], rtt_ms=255, flow=flow)

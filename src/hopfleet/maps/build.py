@@ -107,7 +107,8 @@ def build(
 
         def write_rest() -> int:
             drafting.result()
-            owners = ix.Owners(announced.result(), find_owners(index, announcements))
+            announced.result()
+            owners = find_owners(index, announcements)
             ix.write_index(out_dir, replace(index, owners=owners), pool, written=bare)
             _write_interfaces(out_dir, interfaces, index.addresses.seen, owners)
             return write_checksums(out_dir, pool)

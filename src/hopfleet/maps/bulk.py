@@ -7,6 +7,7 @@ import pyarrow as pa
 
 from hopfleet.maps import pieces
 from hopfleet.maps.arrays import Array, in_threads
+from hopfleet.maps.as_paths import as_paths
 from hopfleet.maps.bases import basis_words
 from hopfleet.maps.inference.engine import Pairs, engine_of
 from hopfleet.maps.inference.walk import chunks
@@ -35,7 +36,9 @@ def path_table(map_: Map, pairs: Pairs) -> pa.Table:
             "vantage": pa.array(list(map_.vantage_ids)).take(pairs.vantages),
             "prefix": prefix_column(keys) if pairs.with_own_results else pa.nulls(count, "string"),
             "hops": pa.ListArray.from_arrays(starts, rows),
-            "as_path": map_.as_paths(paths, ids[firsts[named]], pairs.prefixes),
+            "as_path": as_paths(
+                map_, pairs.prefixes, paths, named - starts[paths] + 1, ids[firsts[named]]
+            ),
         }
     )
 

@@ -8,9 +8,10 @@ from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.answers import DetailedHop, DetailedRoute, Measurement, Miss
 from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, spans
+from hopfleet.maps.as_paths import as_paths
 from hopfleet.maps.bases import basis_words, candidates_of
 from hopfleet.maps.endings import ending_of, is_own_unkept
-from hopfleet.maps.inference.walk import SILENT, UNKNOWN
+from hopfleet.maps.inference.walk import SILENT, UNKNOWN, answering
 from hopfleet.maps.labels import ending_word, is_traced
 from hopfleet.maps.paths import Paths, hop_lists, infer, replies_of
 from hopfleet.maps.reader import Map
@@ -27,7 +28,7 @@ def detailed_route(map_: Map, vantage: str, target: str, explain: bool = False) 
     paths = infer(index, np.array([source]), np.array([prefix]), published=True)
     (hops,) = hop_lists(map_, paths)
     cells = paths.cells[0, : len(hops)]
-    ids = np.concatenate([named := cells[cells >= 0], paths.branches])
+    ids = np.concatenate([cells[cells >= 0], paths.branches])
     interfaces = {interface.address: interface for interface in map_.interfaces(ids)}
     support = _support(index, source, prefix, cells)
     replies = index.replies
@@ -55,6 +56,8 @@ def detailed_route(map_: Map, vantage: str, target: str, explain: bool = False) 
             )
         )
     slowest_hop = _add_delays(index, cells, details)
+    rows, columns, firsts = answering(paths.cells)
+    passed = as_paths(map_, np.array([prefix]), rows, columns + 1, firsts)
     prefixes = index.prefixes
     tree, own_end = prefixes.tree[prefix], ending_of(index, source, prefix, hops)
     is_borrowed = own_end.borrowed
@@ -70,7 +73,7 @@ def detailed_route(map_: Map, vantage: str, target: str, explain: bool = False) 
         like=None if tree in (prefix, NONE) else map_.prefix_texts(np.array([tree]))[0],
         hops=details,
         slowest_hop=slowest_hop,
-        as_path=map_.as_paths(np.zeros_like(named), named, np.array([prefix]))[0].as_py(),
+        as_path=passed[0].as_py(),
         borrowed=is_borrowed,
         basis=basis_words(index.bases.basis, np.array([prefix]))[0],
         candidates=map_.texts(candidates_of(index.bases, prefix)),

@@ -466,6 +466,7 @@ class Owners:
 
     origin: Array = field(default_factory=_no_rows)  # that announces it, or 0
     asn: Array = field(default_factory=_no_rows)  # that operates its router, or 0
+    on_paths: Array = field(default_factory=_no_rows)  # the second if it is sure, or else the first
 
 
 @dataclass(frozen=True, eq=False)

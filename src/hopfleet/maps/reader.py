@@ -23,7 +23,6 @@ from hopfleet.maps.arrays import (
     find,
     first_rows,
     octets,
-    run_starts,
     strings,
     texts,
 )
@@ -236,18 +235,6 @@ class Map:
         if not len(ids := ids[table.seen[ids]]):
             raise InputError(f"map {self.manifest.version} has no interface in {block}")
         return ids
-
-    def as_paths(self, paths: Array, addresses: Array, prefixes: Array) -> pa.Array:
-        """For each of the prefixes, the known origins of its path's addresses, and then its own."""
-        paths = np.append(paths, np.arange(len(prefixes)))
-        origins, asns = self.announcements.of_targets(prefixes), self.asns(addresses)
-        asns = np.append(np.where(asns == origins[paths[: len(asns)]], 0, asns), origins)
-        rows = run_starts(keys := pair_key(paths, asns))
-        rows = np.sort(rows[first_rows(keys[rows])])
-        rows = rows[asns[rows] > 0]
-        rows = rows[paths[rows].argsort(kind="stable")]
-        offsets = paths[rows].searchsorted(np.arange(len(prefixes) + 1))
-        return pa.ListArray.from_arrays(offsets, asns[rows].astype(np.int64))
 
     def interfaces(self, ids: Array) -> list[Interface]:
         table = self.index.addresses

@@ -6,6 +6,7 @@ import { drawGraph } from "./graph.js";
 import { go, leadsTo, place, remember } from "./place.js";
 
 const SLOW_MS = 25; // one way: about an ocean
+const MOST_CAUSES = 8; // of changes, that are marked: those that moved the most paths
 
 const VIEWS = {
   ases: {
@@ -40,7 +41,7 @@ export function drawOverview(_, { overview, changes }) {
 function drawView({ heading, nameOf, placeOf }, { nodes, edges, exact: isExact }, total, changes) {
   if (!nodes.length) return note("This map knows none.");
   const paths = (pairs) => `${isExact ? "" : "about "}${plural(pairs, "path")}`;
-  const caption = note("Size is by paths. Point at anything for its figures, and click it for more.");
+  const caption = note("Size is by paths, and a router's colour by its AS. Point at anything for its figures, and click it for more.");
   const canvas = html("div", { class: "graph", role: "img", "aria-label": "The list beside it, as a graph" });
   const graph = drawGraph(canvas, {
     nodes: nodes.map(({ name, asn, pairs }) => {
@@ -54,13 +55,15 @@ function drawView({ heading, nameOf, placeOf }, { nodes, edges, exact: isExact }
     onPoint: (text) => put(caption, text),
     onChoose: (name) => go(placeOf(name)),
   });
-  Promise.all([graph, changes]).then(([{ mark }, diff]) => {
-    for (const { kind, links, moved } of diff?.causes ?? []) {
-      const text = `${kind.replace("_", " ")} since map ${diff.old}: it moved ${percent(moved.share)} of the paths`;
-      const ends = links.map(({ near, far }) => [near, far].map(nameOf));
-      for (const names of ends) mark(names.filter(Boolean), kind.endsWith("down") ? "down" : "up", text);
-    }
-  });
+  const marks = ({ old, causes }) =>
+    causes.slice(0, MOST_CAUSES).flatMap(({ kind, links, moved }) =>
+      links.map(({ near, far }) => ({
+        ids: [near, far].map(nameOf).filter(Boolean),
+        kind: kind.endsWith("down") ? "down" : "up",
+        text: `${kind.replace("_", " ")} since map ${old}: it moved ${percent(moved.share)} of the paths`,
+      })),
+    );
+  Promise.all([graph, changes]).then(([mark, diff]) => diff && canvas.isConnected && mark(marks(diff)));
   const row = ({ name, pairs }) => [
     html("a", { class: "address", ...leadsTo(placeOf(name)) }, name),
     html("span", { title: exact(pairs) }, count(pairs)),

@@ -19,22 +19,18 @@ BORDER = 0.4  # a link between two ASes
 LENT = 0.05  # more, if the near one numbers it: without other signs a router is its address's
 STRANGE = 1.0  # an address of neither AS, as when a router answers from another interface
 ELSEWHERE = 0.9  # a last hop outside the origin of its prefixes
+SURE = 0.9  # by which an address's origin must lose, for AS paths to pass it over
 PASSES = 12
 
 
-def find_owners(index: ix.Index, announcements: Announcements) -> Array:
-    """By address. 0 where nothing tells."""
+def find_owners(index: ix.Index, announcements: Announcements) -> ix.Owners:
     of_addresses = announcements.of_interfaces
     links, prefixes = index.links, index.prefixes
-    rows = np.flatnonzero((np.asarray(links.doubt) == 0) & (np.asarray(links.gap) == 0))
-    router = Wires(index, rows, np.asarray(index.addresses.router)).router
-    near, far, origin = (
-        router[links.near[rows]],
-        router[links.far[rows]],
-        of_addresses[links.far[rows]],
-    )
-    rows = first_rows(hashed(near, far, origin))  # a bundle is one sign
-    near, far, origin = near[rows], far[rows], origin[rows]
+    rows = np.flatnonzero(links.doubt == 0)
+    router = Wires(index, rows, index.addresses.router).router
+    columns = router[links.near], router[links.far], of_addresses[links.far], links.gap > 0
+    rows = rows[first_rows(hashed(*columns)[rows])]  # a bundle is one sign
+    near, far, origin, has_gap = (column[rows] for column in columns)
 
     ended = np.flatnonzero(is_traced(prefixes.ending) & (prefixes.last_hop != NONE))
     ended = ended[
@@ -59,16 +55,21 @@ def find_owners(index: ix.Index, announcements: Announcements) -> Array:
         best = best[is_due[chooser[best]]]
         owner[chooser[best]] = choice[best]
         is_due = random.random(len(router)) < 0.5  # neighbours that change at once would swap
-        after = _surprise(choice[leaving], owner[far[out]], origin[out])
-        before = _surprise(owner[near[into]], choice[entering], origin[into])
+        after = _surprise(choice[leaving], owner[far[out]], origin[out], has_gap[out])
+        before = _surprise(owner[near[into]], choice[entering], origin[into], has_gap[into])
         surprise = fixed + np.bincount(leaving, after, len(fixed))
         surprise += np.bincount(entering, before, len(fixed))
-    return np.asarray(owner[router])
-
-
-def _surprise(near: Array, far: Array, origin: Array) -> Array:
-    """Of links between routers of these ASes, whose far address has this origin."""
-    is_strange = (origin != near) & (origin != far) & ((origin > 0) | (near == far))
-    return np.asarray(
-        (near != far) * (near > 0) * (BORDER + LENT * (origin != far)) + STRANGE * is_strange
+    chosen, given = (
+        find(choices, ix.pair_key(router, each)) for each in (owner[router], of_addresses)
     )
+    is_sure = (given != NONE) & (
+        np.append(surprise, 0)[given] > np.append(surprise, 0)[chosen] + SURE
+    )
+    return ix.Owners(of_addresses, owner[router], np.where(is_sure, owner[router], of_addresses))
+
+
+def _surprise(near: Array, far: Array, origin: Array, has_gap: Array) -> Array:
+    """Of links between routers of these ASes, whose far address has this origin."""
+    is_strange = (origin != near) & (origin != far) & ((origin > 0) | (near == far)) & ~has_gap
+    is_border = (near != far) & (near > 0)
+    return np.asarray(is_border * (BORDER + LENT * (origin != far)) + STRANGE * is_strange)

@@ -20,8 +20,10 @@ from hopfleet.maps.changes.ways import Ways, ways_of
 from hopfleet.maps.inference.walk import chunks
 from hopfleet.maps.labels import is_traced
 from hopfleet.maps.reader import Map
+from hopfleet.topology.rules import flows_needed
 
 KINDS: tuple[Kind, ...] = get_args(Kind)
+ENOUGH_FLOWS = flows_needed(2, 0.05)  # at a fork, for one of them to find a third branch
 
 
 @dataclass(frozen=True)
@@ -159,13 +161,13 @@ class Comparison:
         """By pair: whether it has a branch of its own that may be gone. The other round has only
         missed one if it has its first link, and a flow has stayed as it was at the fork."""
         ways = difference.ways
-        forks = ix.pair_key(ways.pair, ways.near + 1)
-        tested = forks[self.repeats.have_held(ways.side, ways.address)]
-        steps = np.flatnonzero(difference.is_parting)
+        _, forks = np.unique(ix.pair_key(ways.pair, ways.near + 1), return_inverse=True)
+        held = np.bincount(forks, self.repeats.held[ways.side][ways.address])[forks]
         # No round looks for every way across a silence.
-        is_unsought = (self.missing[ways.side].are_unsought(ways) & (ways.gap == 0))[steps]
-        steps = steps[is_unsought | ~np.isin(forks[steps], tested)]
-        return ways.pairs_with(steps)
+        is_unsought = self.missing[ways.side].are_unsought(ways) & (ways.gap == 0)
+        if ways.side is self.both.new:  # a link that had come would have drawn some of many flows
+            is_unsought &= held < ENOUGH_FLOWS
+        return ways.pairs_with(difference.is_parting & (is_unsought | (held == 0)))
 
 
 def _classes(side: Side, prefixes: Array) -> Array:

@@ -11,7 +11,7 @@ from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.answers import Contradiction
 from hopfleet.maps.arcs import rows_at
-from hopfleet.maps.arrays import NONE, Array, distinct, find, hashed, search, spans
+from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, hashed, search, spans
 from hopfleet.maps.changes.alignment import Alignment, Side
 
 MOST_SIEVE_BITS = 30
@@ -35,11 +35,17 @@ class Repeats:
             side: distinct(ix.pair_key(senders, side.index.replies.vantage(rows))[is_held])
             for side, senders, rows in ((old, before, was), (new, after, now))
         }
+        probes = hashed(old.index.replies.key[was], old.index.replies.flow[was])
+        # By address, how many such probes it answered.
+        self.held = {
+            side: np.bincount(
+                senders[is_held][first_rows(probes[is_held])], minlength=len(side.router)
+            )
+            for side, senders in ((old, before), (new, after))
+        }
 
-    def have_held(self, side: Side, addresses: Array, vantages: Array | None = None) -> Array:
-        """Whether each answered one probe in both rounds: from its vantage, or else from any."""
-        if vantages is None:
-            return np.isin(addresses, ix.high(self._held[side]))
+    def have_held(self, side: Side, addresses: Array, vantages: Array) -> Array:
+        """Whether each answered one probe from its vantage in both rounds."""
         return np.asarray(find(self._held[side], ix.pair_key(addresses, vantages)) != NONE)
 
     def pairs(self, side: Side) -> tuple[Array, Array]:
