@@ -114,12 +114,14 @@ def test_a_shard_that_is_behind_lets_more_leases_gather(bench):
     for name in NAMES[1:]:
         bench.join(name)
     notices = []
-    for bench.desk.lag_s in 0.0, 5.0:
+    for is_behind in False, True, False:
+        for _ in range(250):
+            bench.desk.note_pace(TICK_S, is_behind)
         for id in range(20_000):
             bench.lease(id, ahead_s=0.3, vantage=id % len(NAMES))
         bench.wait(0.3)
         notices.append(bench.desk.notice_s(0))
-    assert 2 * notices[0] < notices[1] < 0.25
+    assert 2 * max(notices[0], notices[2]) < notices[1] < 0.25
 
 
 def test_a_relays_hold_does_not_skew_the_clock_or_lengthen_the_lead(bench):

@@ -20,8 +20,9 @@ NO_VANTAGE = -1
 # are otherwise held back just long enough for each agent's messages, and all agents', to stay
 # within these rates. Relays hold the Grants, since only they see those of every shard.
 AGENT_MESSAGES_PER_S, FLEET_MESSAGES_PER_S = 40, 6_000
-RELIEF = 3  # how many times fewer a fleet that is short of CPU may send
 MAX_HOLD_S = 0.2
+# What a second adds to the hold: of a shard that is behind, and of one that is not.
+BEHIND, RESTED = 0.05, -0.2
 BEAT_SPARE = 0.5  # of a beat, for which a relay may hold a Grant that brings no probes
 
 MIN_BEAT_S, MAX_BEAT_S = 0.5, 2.0
@@ -84,13 +85,12 @@ class Desk:
         self.round, self.epoch = round, epoch
         self.alive: list[int] = []  # in order; replaced on change, never altered
         self.lead_s = 0.0  # the longest `notice_s`
-        self.lag_s = 0.0  # for which its planner has been behind; the shard says
         self.counters: Counter[str] = Counter()
         self._seats = [_Seat(vantage) for vantage in range(len(job.vantages))]
         self._by_name = {v.name: seat for v, seat in zip(job.vantages, self._seats, strict=True)}
         self._shards = job.settings.shards
         self.beat_s = min(max(len(job.vantages) / SHARD_BEATS_PER_S, MIN_BEAT_S), MAX_BEAT_S)
-        self._hold_s = self._report_s = self._leases_per_s = 0.0
+        self._hold_s = self._report_s = self._relief_s = self._leases_per_s = 0.0
         self._leases = 0  # since the last review
         self._due: dict[_Seat, float] = {}  # who gets a Grant, and the time that it has to spare
         self._expired: list[int] = []
@@ -208,6 +208,12 @@ class Desk:
             self._review(now)
         expired, self._expired = self._expired, []
         return expired
+
+    def note_pace(self, seconds: float, is_behind: bool) -> None:
+        """A shard that is behind loses nothing by later results, and needs the CPU that messages
+        take from it and from the agents beside it."""
+        relief_s = self._relief_s + min(seconds, STALL_S) * (BEHIND if is_behind else RESTED)
+        self._relief_s = min(max(relief_s, 0.0), MAX_HOLD_S)
 
     def cut(self) -> None:
         """A batch was taken that holds every result received so far."""
@@ -333,11 +339,10 @@ class Desk:
         self._leases = 0
         # One agent's hiccup should not slow every trace, but a distant one must get its turn.
         usual_s = _usual([seat.delay_s for seat in living])
-        # Messages or tasks that queue show a machine short of CPU, which fewer messages relieve.
+        # Messages that queue show a relay or a machine short of CPU, which fewer would relieve.
         queued_s = _usual([seat.delay_s - seat.doubt_s / 2 for seat in living])
         fleet_s = len(living) / FLEET_MESSAGES_PER_S
-        relief_s = min(self.lag_s, RELIEF * fleet_s)
-        period_s = max(1 / AGENT_MESSAGES_PER_S, fleet_s, queued_s, relief_s)
+        period_s = max(1 / AGENT_MESSAGES_PER_S, fleet_s, queued_s, self._relief_s)
         # A message follows the last by the wait for a first lease, and then by the hold.
         gap_s = len(living) / max(self._leases_per_s * self._shards, 1.0)
         self._hold_s = min(max(period_s - gap_s, 0.0), MAX_HOLD_S)

@@ -33,7 +33,7 @@ from hopfleet.shard.notebook import Notebook, gather, to_rows
 from hopfleet.shard.replay import Replay
 from hopfleet.shard.reports import Advice, Report
 
-TICK_S = 0.02
+TICK_S, LATE_TICK_S = 0.02, 0.025
 REPORT_S = 0.1
 
 STEPS_PER_TICK = 200  # of tasks, so that agents and the calendar are answered in between
@@ -85,7 +85,8 @@ class Shard:
         self._saving: dict[str, list[Row]] | None = None
         self._taken_at = self._noted_at = now  # the last batch, and the one before it
         self._counted: deque[tuple[float, int]] = deque()  # times, and the probes until then
-        self._heard_all_at, self._rested_at = math.inf, now - self._ahead_s
+        self._heard_all_at = math.inf
+        self._ticked_at, self._was_busy = now - self._ahead_s, False
         self._may_probe = False
         self._live = LiveTurns(prober, has_round=len(job.targets) > 0)
 
@@ -133,9 +134,9 @@ class Shard:
             tasks.run(STEPS_AT_ONCE)
             if not (tasks.ready and has_time()):
                 break
-        if not tasks.ready:
-            self._rested_at = now
-        self._desk.lag_s = now - self._rested_at
+        gap_s = now - self._ticked_at
+        self._desk.note_pace(gap_s, is_behind=self._was_busy or gap_s > LATE_TICK_S)
+        self._ticked_at, self._was_busy = now, self.busy
         if self._aliasing and now > self._heard_all_at + ALIAS_GRACE_S:
             self._aliasing.stopped = True
 
