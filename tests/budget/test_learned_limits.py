@@ -165,3 +165,23 @@ def test_a_trial_that_brings_drops_is_undone_and_not_soon_repeated():
     assert ask(300, answers, counter) == {Kind.TOTAL: 10}
     assert 0 < answers.drops < 30
     assert counter.calendar.learner.changed[-1] == (ROUTER, Kind.TOTAL, 10, 4 * 10 * PATIENCE_S)
+
+
+def test_where_routers_are_tight_another_drops_few_and_a_fast_one_earns_its_share():
+    def wary():
+        (counter := among_tight_routers(Kind.TOTAL, 10)).calendar.credit({ROUTER: 1})
+        return counter
+
+    answers, asked = limited(Kind.TOTAL, 10, 5), []
+    assert ask(20, answers, wary()) == {Kind.TOTAL: 10} and answers.drops <= 8
+    ask(20, lambda at, *_: not asked.append(at), wary())
+    assert sum(at < 2 for at in asked) < 30 and sum(15 < at < 17 for at in asked) > 90
+
+
+def test_a_router_in_the_place_of_tight_ones_is_not_slowed():
+    counter, others = new_counter(), (PIECE, address(102))
+    counter.calendar.routers.host(dict.fromkeys(others, ROUTER))
+    counter.calendar.learner.restore([(each, Kind.TOTAL, 1, 0) for each in others])
+    asked = []
+    ask(20, lambda at, *_: not asked.append(at), counter)
+    assert len(asked) > 400

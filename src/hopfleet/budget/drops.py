@@ -145,9 +145,11 @@ def _fit(
         return None
     # While one vantage asks, a limit for each source looks like one for all. Taking the lowest
     # for one for all would cost far more time than the other mistake costs drops.
-    is_linux = RATES[rate] == RATES.min() or -0.5 < most[rate] + 1 - LINUX_BURST < 1.5
-    is_unlikely = kind is Kind.SOURCE and not is_linux
-    score = scores[rate, jitter] - is_unlikely / 2
+    score, is_lowest = scores[rate, jitter], RATES[rate] == RATES.min()
+    if kind is Kind.TOTAL and is_lowest and most[rate] > 1:
+        score /= 2
+    if kind is Kind.SOURCE and not (is_lowest or -0.5 < most[rate] + 1 - LINUX_BURST < 1.5):
+        score -= 0.5
     return float(score), float(RATES[rate]), is_empty[rate, jitter] & missed
 
 

@@ -1,13 +1,13 @@
 """Finds the routers that are tighter than configured, and holds the calendar to their limits."""
 
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Hashable, Iterable
 
 import numpy as np
 
 from hopfleet.budget import drops
 from hopfleet.budget._calendar import Account, Interface
-from hopfleet.budget.limits import Limit, Limits
+from hopfleet.budget.limits import Limit, Limits, bucket
 from hopfleet.budget.misses import Misses
 from hopfleet.budget.routers import Router, Routers
 from hopfleet.core.addresses import Address, is_identity
@@ -19,6 +19,7 @@ FITTED_REPLIES = 512  # of a router, by which its misses are judged
 REST_S, FIRST_REST = 1.0, 8  # after so many misses; each further rest takes twice as many
 MISS_SLOTS = 5  # that a miss costs a router once any has a limit, so that a flood slows at once
 RESTORED_PATIENCE = 200  # at least
+SHARED = 1.6  # times one's share, for all pieces with one limit that may be one router
 ODDS_NATS = 4.0  # by which a limit that other routers have must be likelier than not
 
 
@@ -54,12 +55,14 @@ class Learner:
 
     def gates(self, router: Router, vantage: int, may_refuse: bool) -> list[Account]:
         """Where a probe that may reach the router is booked too."""
-        gates = []
+        gates, whole = [], router.whole
         for kind, rate in router.limits.rates.items() if router.limits else ():
-            if kind is Kind.SOURCE or (kind is Kind.UNREACHABLES and may_refuse):
-                key = (kind, vantage) if kind is Kind.SOURCE else kind
-                gates.append(router.gates.get(key) or router.gates.setdefault(key, Account()))
-                self._routers.set_pace(gates[-1], self._routers.learned(rate))
+            if kind is Kind.UNREACHABLES and not may_refuse:
+                continue
+            if kind is not Kind.TOTAL:
+                gates.append(self._gate(router, bucket(kind, vantage), rate))
+            if whole.hosted:
+                gates.append(self._gate(whole, (bucket(kind, vantage), rate), SHARED * rate))
         return gates
 
     def take_misses(self, misses: list[Miss]) -> None:
@@ -71,15 +74,14 @@ class Learner:
             if self._misses.add(miss):
                 due[router] = None
         for router in due:
-            if self._misses.sure(router.addresses) >= drops.SURE_MISSES:
+            if self._misses.kinds(router.addresses):
                 self._judge(router)
 
     def hear(self, router: Router, vantage: int, refused: bool) -> None:
         if (limits := router.limits) is None:
             return
-        keys = {Kind.SOURCE: (Kind.SOURCE, vantage), Kind.UNREACHABLES: Kind.UNREACHABLES}
         accounts = {
-            kind: router.gates.get(keys[kind]) if kind else router  # type: ignore[call-overload]
+            kind: router if kind is Kind.TOTAL else router.gates.get(bucket(kind, vantage))
             for kind in limits.rates
             if refused or kind is not Kind.UNREACHABLES
         }
@@ -94,6 +96,11 @@ class Learner:
     def _router(self, address: Address) -> Router:
         return self._routers[address].router
 
+    def _gate(self, router: Router, key: Hashable, rate: float) -> Account:
+        gate = router.gates.get(key) or router.gates.setdefault(key, Account())
+        self._routers.set_pace(gate, self._routers.learned(rate))
+        return gate
+
     def _judge(self, router: Router) -> None:
         """An identity may be only a piece of a router, or hold another router too."""
         own = [*router.addresses]
@@ -104,10 +111,12 @@ class Learner:
             self._learn(own, found)
         elif alone:
             self._learn(worst, alone)
-        elif len(family) > len(own) and (found := self._fit(family)):
-            for piece in router.whole, *router.whole.hosted:
-                if self._misses.sure(piece.addresses) >= drops.SURE_MISSES:
-                    self._learn([*piece.addresses], found)
+        elif len(pieces := self._by_router(self._worst(family))) > 1 and (
+            found := self._fit([each for piece in pieces for each in piece])
+        ):
+            for piece in pieces:
+                if own_kinds := {k: found[k] for k in self._misses.kinds(piece) if k in found}:
+                    self._learn(piece, own_kinds)
         elif not router.limits:
             self._rest(router)
         elif router.limits.on_trial and self._misses.sure(own) >= FIRST_REST:
@@ -127,6 +136,11 @@ class Learner:
         shares = {a: n / (n + self._routers[a].replies) for a, n in missed.most_common() if n}
         return [a for a, share in shares.items() if 4 * share >= next(iter(shares.values()))]
 
+    def _by_router(self, addresses: list[Address]) -> list[list[Address]]:
+        """All addresses of their identities, where those are suspect."""
+        pieces = [[*each.addresses] for each in dict.fromkeys(map(self._router, addresses))]
+        return [piece for piece in pieces if self._misses.kinds(piece)]
+
     def _replies_of(self, addresses: Iterable[Address]) -> drops.Probes:
         packed = b"".join([self._log(self._routers[each], FITTED_REPLIES) for each in addresses])
         replies = np.frombuffer(packed, drops.PROBE)
@@ -139,10 +153,8 @@ class Learner:
         misses = [miss[1:] for miss in self._misses.of(addresses) if miss[1] > since]
         if not is_identity(addresses[0]):  # other vantages may hear other routers under it
             replies = replies[np.isin(replies["vantage"], [miss[1] for miss in misses if miss[3]])]
-        refusals = sum(refused and is_sure for *_, refused, is_sure in misses)
-        for kind in Kind:
-            if kind is not Kind.UNREACHABLES or refusals >= drops.SURE_MISSES:
-                self._suspects[kind].add(router.identity)
+        for kind in self._misses.kinds(addresses):
+            self._suspects[kind].add(router.identity)
         since = max(since, self._misses.known_since(addresses))
         return drops.explain(replies, misses, since, self._likely(router))
 
@@ -206,6 +218,7 @@ class Learner:
         self._limits[limits.address] = limits
         if not limits.standing:
             del self._limits[limits.address]
+        self._routers.is_wary = bool(self._limits)
         for kind in Kind:
             if (limit := limits.standing.get(kind)) != self._told.get((limits.address, kind)):
                 self._tell(limits.address, kind, limit)

@@ -18,6 +18,10 @@ PATIENCE_S, TRIAL_PATIENCE, MOST_PATIENCE = 600, 40, 60_000
 REVISED_S = 5.0  # for which the same drops may yet be explained by another kind of limit
 
 
+def bucket(kind: Kind, vantage: int) -> tuple[Kind, int]:
+    return kind, vantage if kind is Kind.SOURCE else 0
+
+
 class Limit(NamedTuple):
     rate: float
     patience: int
@@ -64,17 +68,21 @@ class Limits:
             del self.standing[kind], self.rates[kind]
 
     def absorb(self, other: "Limits") -> None:
-        """Of another piece of the router."""
+        """Of another piece of the router. Where they differ, drops will correct the laxer."""
         self.held |= other.held
-        for kind, limit in other.standing.items():
-            self.hold(kind, max(limit, self.standing.get(kind, limit)))
+        both = [*self.standing.items(), *other.standing.items()]
+        for_each = {limit.rate for kind, limit in both if kind is Kind.SOURCE}
+        self.lift(Kind)
+        for kind, limit in sorted(both):
+            if kind is not Kind.TOTAL or limit.rate not in for_each:
+                self.hold(kind, limit)
 
     def hear(self, binding: list[Kind], vantage: int) -> bool:
         """Whether a reply raises one of the limits that probes wait for."""
         for kind in binding:
-            self._waited[bucket := (kind, vantage if kind is Kind.SOURCE else 0)] += 1
+            self._waited[own := bucket(kind, vantage)] += 1
             patience = TRIAL_PATIENCE if kind in self.on_trial else self.standing[kind].patience
-            if self._waited[bucket] >= patience:
+            if self._waited[own] >= patience:
                 self.rates[kind] *= 2
                 self._waited.clear()
                 return True

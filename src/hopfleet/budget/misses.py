@@ -4,8 +4,10 @@ import math
 from collections import Counter
 from collections.abc import Iterable
 
+from hopfleet.budget.drops import SURE_MISSES
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import Miss
+from hopfleet.core.findings import LimitKind as Kind
 
 KEPT = 96  # for each interface
 FIT_GROWTH = 8  # a fit is due after one new miss for every so many that are kept
@@ -34,6 +36,12 @@ class Misses:
 
     def sure(self, addresses: Iterable[Address]) -> int:
         return sum(is_sure for *_, is_sure in self.of(addresses))
+
+    def kinds(self, addresses: Iterable[Address]) -> list[Kind]:
+        """Of limit, that enough sure misses could be due to."""
+        refused = [refused for *_, refused, is_sure in self.of(addresses) if is_sure]
+        counts = dict.fromkeys(Kind, len(refused)) | {Kind.UNREACHABLES: sum(refused)}
+        return [kind for kind, count in counts.items() if count >= SURE_MISSES]
 
     def known_since(self, addresses: Iterable[Address]) -> float:
         return max(self._forgotten_at.get(each, -math.inf) for each in addresses)

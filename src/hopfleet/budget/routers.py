@@ -6,7 +6,7 @@ known, an identity is a *newcomer*, and may be a piece of any router.
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Hashable, Iterable, Mapping
 
 from hopfleet.aliases.hosts import EXPLORED_REPLIES, LOCATED_REPLIES
 from hopfleet.budget._calendar import Account, Interface
@@ -31,11 +31,14 @@ REVIEW_GROWTH, LEAST_REVIEW_STEP = 0.05, 3  # of its load, after which its rate 
 
 # A learned limit has no known burst, and an overrun there costs only a repeat.
 LEARNED_BURST, LEARNED_BURST_S, LEARNED_NATS = 2, 0.09, 4.0
+# Where some routers have proved tight, so may any. Each then starts at the commonest limit, and
+# earns its whole share by so many replies with probes waiting. A tight one drops only a few.
+WARY_PART, PUSHED_REPLIES, WARY_STEP = 0.2, 250, 20
 
 
 class Router(Account):
     __slots__ = (
-        *("addresses", "gates", "hosted", "hosted_by", "identity"),
+        *("addresses", "gates", "hosted", "hosted_by", "identity", "pushed", "reviewed"),
         *("is_located", "is_whole", "known_since", "limits", "name", "pace", "remembered"),
     )
 
@@ -47,10 +50,11 @@ class Router(Account):
         self.known_since = now
         self.is_located = self.is_whole = False
         self.remembered = 0  # the last round's replies
+        self.pushed = self.reviewed = 0.0  # its replies while probes waited, and at its last review
         self.hosted: tuple[Router, ...] = ()  # that may be pieces of it
         self.hosted_by: Router | None = None
         self.limits: Limits | None = None
-        self.gates: dict[Kind | tuple[Kind, int] | None, Account] = {}  # None is for Echoes
+        self.gates: dict[Hashable, Account] = {}  # None is for Echoes
 
     @property
     def whole(self) -> "Router":
@@ -62,14 +66,6 @@ class Router(Account):
         total = self.limits.rates.get(Kind.TOTAL) if self.limits else None
         return min(total or math.inf, self.pace.budget.rate)
 
-    @property
-    def busiest_gate_s(self) -> float:
-        """The time that its probes need under a limit for each source, or for Unreachables."""
-        if not self.limited:
-            return 0.0
-        gates = [gate for key, gate in self.gates.items() if key is not None]
-        return max([(gate.replies + gate.waiting) * gate.slot_s for gate in gates], default=0.0)
-
 
 class Routers(dict[Address, Interface]):
     """By interface. An unknown one becomes a router of its own."""
@@ -78,6 +74,7 @@ class Routers(dict[Address, Interface]):
         self.now = self._opened_at = now
         self.by_identity: dict[Address, Router] = {}
         self.hottest_s = 0.0
+        self.is_wary = False
         self._hottest: Router | None = None
         self._blocks: defaultdict[bytes, Account] = defaultdict(Account)
         self._block_sizes: Counter[bytes] = Counter()
@@ -205,11 +202,15 @@ class Routers(dict[Address, Interface]):
         if not router.addresses:
             return
         load = router.replies + router.queued
+        router.pushed += (router.replies - router.reviewed) * bool(router.waiting)
+        router.reviewed = router.replies
         router.review_replies = router.replies * (1 + REVIEW_GROWTH) + LEAST_REVIEW_STEP
+        if self.is_wary and router.pushed < PUSHED_REPLIES:
+            router.review_replies = min(router.review_replies, router.replies + WARY_STEP)
         router.review_load = load * (1 + REVIEW_GROWTH) + LEAST_REVIEW_STEP
         full = router.pace if router.rate == router.pace.budget.rate else self.learned(router.rate)
         if load or router.hosted:
-            self._heat(router, full.slot_s)
+            self._heat(router.whole)
         explored = min((router.replies + router.remembered) / EXPLORED_REPLIES, 1)
         part = FIRST_PART + (1 - FIRST_PART) * explored
         router.allowance_s = 0.0 if router.name or router.is_whole else self.usual.slot_s / part
@@ -220,10 +221,8 @@ class Routers(dict[Address, Interface]):
         most = 1 if router.is_placed else MOST_TIGHTNESS
         router.tightness = min(router.pace.slot_s / self.usual.slot_s, most)
         self.set_pace(router, full)
-        if hosted := router.whole.hosted:
-            # Two pieces with limits are likely to have one bucket.
-            rates = [it.rate for it in (router.whole, *hosted) if it.rate < it.pace.budget.rate]
-            self.set_pace(router.family, self.learned(max(rates)) if len(rates) > 1 else self.usual)
+        if self.is_wary and not (router.name or full is not router.pace):
+            router.slot_s /= min(WARY_PART + router.pushed / PUSHED_REPLIES, 1)
 
     def learned(self, rate: float) -> Pace:
         burst = LEARNED_BURST + int(rate * LEARNED_BURST_S)
@@ -234,18 +233,21 @@ class Routers(dict[Address, Interface]):
         account.growth = math.expm1(full.theta)
         account.opens_at = self._opened_at + full.slot_s  # an earlier calendar may have taken that
 
-    def _heat(self, router: Router, slot_s: float) -> float:
+    def _heat(self, whole: Router) -> None:
         """The hottest router is so by its configured budget. Planners allow themselves shares of
         its load, and a learned limit must not let them ask more of every other router."""
-        whole = router.whole
         family = whole, *whole.hosted
-        load = sum([each.replies + each.queued for each in family])
-        load_s = max(load * slot_s, *[each.busiest_gate_s for each in family])
+        load_s = sum([each.replies + each.queued for each in family]) * whole.pace.slot_s
         for each in family:
-            self.heated[each.identity] = load_s
-        if load * whole.pace.slot_s > self.hottest_s or whole is self._hottest:
-            self.hottest_s, self._hottest = load * whole.pace.slot_s, whole
-        return load_s
+            self.heated[each.identity] = max(load_s, self._limited_s(each) if each.limits else 0)
+        if load_s > self.hottest_s or whole is self._hottest:
+            self.hottest_s, self._hottest = load_s, whole
+
+    def _limited_s(self, router: Router) -> float:
+        """The time that its probes need under its learned limits."""
+        gates = [gate for key, gate in router.gates.items() if key is not None]
+        total_s = (router.replies + router.queued) * self.learned(router.rate).slot_s
+        return max([total_s, *[(gate.replies + gate.waiting) * gate.slot_s for gate in gates]])
 
     def _router(self, identity: Address) -> Router:
         router = self.by_identity.get(identity)

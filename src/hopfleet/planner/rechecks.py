@@ -14,6 +14,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from hopfleet.core.addresses import Address
+from hopfleet.core.bookings import NAMELESS
 from hopfleet.core.findings import Findings
 from hopfleet.core.probes import MAX_HOP_LIMIT, Outcome, Result
 from hopfleet.core.tasks import Group
@@ -156,9 +157,11 @@ class Rechecks:
         result = await repeat(self._prober, sent, footprint, sent.prefix)
         if not (result and result.responder) or result.responder == sent.responder:
             return None
-        if sent.responder is None and self._prober.learned_rate(result.responder):
-            return None  # its limit explains the silence
         is_target = result.responder == result.target
+        is_nameless = is_target and result.outcome is Outcome.TIME_EXCEEDED
+        router = NAMELESS if is_nameless else result.responder
+        if sent.responder is None and self._prober.learned_rate(router):
+            return None  # its limit explains the silence
         if outages.got_through(result.outcome, result.code, is_target):
             return result
         # The map would show this refusal, which may be an outage's too.

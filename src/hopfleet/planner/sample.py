@@ -15,6 +15,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from hopfleet.core.addresses import Address
+from hopfleet.core.bookings import NAMELESS
 from hopfleet.core.findings import Findings, Purpose
 from hopfleet.core.job import Job
 from hopfleet.core.probes import Outcome, Result
@@ -106,7 +107,7 @@ class Sample:
         for hop in range(1, constants.LONGEST_PATH + 1):
             before: Hashable = trace.routers.get(trace.top, first.vantage), hop - trace.top
             footprint = _shares(self._after[before])
-            if not is_watched and footprint and (hot := footprint[0][0]) and self._is_hot(hot):
+            if not is_watched and footprint and (hot := footprint[0][0]) and self._may_skip(hot):
                 trace.routers[hop], trace.top = hot, hop
                 continue
             results = await self._ask([first], hop, footprint, before)
@@ -159,6 +160,9 @@ class Sample:
                     await self._ask(lost[: constants.FEW_TRIES], hop, _shares(seen), before)
             except Unsent:
                 return  # the builder counts the flows that were sent
+
+    def _may_skip(self, address: Address) -> bool:
+        return address != NAMELESS and self._is_hot(address)
 
     def _is_hot(self, address: Address | None) -> bool:
         return address is not None and self._prober.heat(address) > constants.SAMPLED_HEAT
@@ -229,6 +233,8 @@ def _runs_dry(results: list[Result]) -> bool:
 
 
 def _spender(result: Result) -> Address | None:
+    if result.responder == result.target and _is_hop(result):
+        return NAMELESS  # or each flow would seem to show a new branch
     return result.responder if _is_hop(result) or not is_from_host(result) else None
 
 

@@ -32,9 +32,10 @@ class Misses:
         self._due: list[tuple[float, int, Result | None]] = []  # a heap, with each earlier twin
         # In two generations, by the last one's id: the silences in a row at one hop of a flow.
         self._open: tuple[dict[int, list[Request]], dict[int, list[Request]]] = ({}, {})
+        self._answered: tuple[dict[int, Result], dict[int, Result]] = ({}, {})  # their twins
 
     def fade(self) -> None:
-        self._open = ({}, self._open[0])
+        self._open, self._answered = ({}, self._open[0]), ({}, self._answered[0])
 
     def tick(self, now: float) -> None:
         while self._due and self._due[0][0] < now:
@@ -58,6 +59,10 @@ class Misses:
                 self._nameless[place] = router
         if result.outcome is Outcome.UNANSWERED:
             request.missed_at = None
+            if twin and not twin.responder:  # a wave's replies all come before its silences
+                twin = self._answered[0].get(twin.id) or self._answered[1].get(twin.id, twin)
+            if twin and twin.responder:
+                self._answered[0][result.id] = twin
             self._open[0][result.id] = [*(self.forget(twin.id) if twin else ()), request]
             heapq.heappush(self._due, (request.slot + REFILL_S, result.id, twin))
         elif _is_refusal(result):
