@@ -65,8 +65,8 @@ class Service:
 
     def ask(self, shard, number, footprint):
         vantage, hop = number % AGENTS, number % 13 + 1
-        pools = number % 499, -1 - number % 97, vantage << 8 | hop, b"step", b"fleet"
-        self.fresh[shard].append((number, vantage, hop, 0, 31 * number, 0, 0, 0, pools, footprint))
+        streams = number % 499, -1 - number % 97, vantage << 8 | hop, b"step", b"fleet"
+        self.fresh[shard].append((number, vantage, hop, 0, 0, 0, 0, streams, footprint))
 
     def answer(self, shard, number, router):
         self.bookers[shard].answers.append((number, router, 0, False))

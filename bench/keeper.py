@@ -14,7 +14,7 @@ from collections import defaultdict
 import numpy as np
 
 from hopfleet.budget.calendar import Calendar
-from hopfleet.core.bookings import Booking
+from hopfleet.core.bookings import ANSWER, Booking
 from hopfleet.core.job import Budget, Job, Router
 
 ROUTERS, HUBS, VANTAGES, ORIGINS, LIKES, HOPS, SHARDS = 80_000, 100, 600, 12_000, 100_000, 20, 10
@@ -24,7 +24,6 @@ GUESS = np.dtype([("address", "u8", 2), ("chance", "f8")])
 WISH = np.dtype(
     [
         ("id", "i8"),
-        ("bunch", "i8"),
         *((name, "f8") for name in ("rank", "hold_s", "delay_s")),
         ("vantage", "i4"),
         *((name, "u1") for name in ("hop_limit", "flags", "joined", "named")),
@@ -33,9 +32,6 @@ WISH = np.dtype(
     ]
 )
 SLOT = np.dtype([("id", "i8"), ("at", "f8")])
-ANSWER = np.dtype(
-    [("id", "i8"), ("responder", "u8", 2), ("rest", "V6"), ("is_answered", "u2")], align=True
-)
 
 
 def wishes(random, routers, first_id, run=1):
@@ -66,6 +62,7 @@ def main():
     parser.add_argument("--run", type=int, default=20)
     options, random = parser.parse_args(), np.random.default_rng(1)
     addresses = [np.array([0, n + 1], "u8").tobytes() for n in range(ROUTERS)]
+    packed = np.frombuffer(b"".join(addresses), "V16")
     inventory = tuple(Router(address.hex(), (address,), Budget()) for address in addresses)
     calendar = Calendar(Job(range(2_000_000), (), inventory), 1, 0.0)
     calendar.credit(dict.fromkeys(addresses, 300))
@@ -91,7 +88,7 @@ def main():
             booked += is_timed * len(slots)
             answers = np.zeros(len(slots), ANSWER)
             answers["id"], answers["is_answered"] = slots["id"], True
-            answers["responder"][:, 1] = (slots["id"] >> 40) + 1
+            answers["responder"] = packed[slots["id"] >> 40]
             due[shard, tick + round(REPLY_S / TICK_S)].append(answers.tobytes())
     print(
         f"{booked / TIMED_S:,.0f} probes a second at {1e6 * cpu_s / booked:.1f} µs each, with "

@@ -39,8 +39,8 @@ ONLY_HUB = Job(range(2_000_000), (), JOB.inventory[:1])
 
 
 def claim(number, footprint, flags=0, rank=0, like=b"like", delay_s=0.0):
-    pools = () if flags & ALIAS else (like, b"step")
-    return number, 0, number % 200, flags, 977 * number, rank, 0.0, delay_s, pools, tuple(footprint)
+    streams = () if flags & ALIAS else (like, b"step")
+    return number, 0, number % 200, flags, rank, 0.0, delay_s, streams, tuple(footprint)
 
 
 def most_excess(times, rate):
@@ -54,6 +54,7 @@ class Keeper(Process):
         super().__init__(world)
         self.calendar = Calendar(JOB, epoch, self.clock())
         self.calendar.routers.identify(merged)
+        self.calendar.credit(dict.fromkeys(merged, 1_000))  # or they never come near their share
         self.ends_at = math.inf  # when its authority does, on its clock
 
     def book(self, booking):
@@ -320,7 +321,7 @@ def test_claims_that_are_cut_short_are_refused(cut):
         calendar.book(Booking(0, 1, 1, 0, 0.0, 0.0, packed[:-cut]), 0.0, math.inf)
 
 
-def test_a_pool_that_is_in_use_keeps_what_it_has_learned():
+def test_a_stream_that_is_in_use_keeps_what_it_has_learned():
     counter = Counter()
     for turn in range(4):
         counter.book(claim(100 * turn + n, []) for n in range(100))
@@ -353,7 +354,7 @@ def test_an_idle_accounts_queue_soon_sheds_the_claims_that_are_held_up_elsewhere
     routers = [counter.calendar.routers[each].router for each in chain]
     routers[0].owe(1.0, counter.now)
     footprints = [tuple((each, 0.001) for each in chain[: 4 + (n < 1_000)]) for n in range(1_001)]
-    counter.book((n, 0, 0, 0, 0, 0, 0.0, 0.0, (), each) for n, each in enumerate(footprints))
+    counter.book((n, 0, 0, 0, 0, 0.0, 0.0, (), each) for n, each in enumerate(footprints))
     for router in routers[1:]:  # each holds them up in turn
         counter.run(0.5)
         router.owe(1.0 + 60 * (router is routers[-1]), counter.now)
@@ -361,13 +362,13 @@ def test_an_idle_accounts_queue_soon_sheds_the_claims_that_are_held_up_elsewhere
     assert list(counter.slots) == [1_000]
 
 
-def test_blind_probes_of_many_seasoned_pools_from_one_place_do_not_go_at_once():
+def test_blind_probes_of_many_seasoned_streams_from_one_place_do_not_go_at_once():
     counter = Counter(ONLY_HUB)
     counter.calendar.credit({address(n): 1 for n in range(100, 20_000)})
 
     def blind(number, place):
-        pools = b"like %d" % (number % 8), b"origin", place, b"step", b"fleet"
-        return number, 0, 8, 0, 977 * number, 0, 0.0, 0.0, pools, ()
+        streams = b"like %d" % (number % 8), b"origin", place, b"step", b"fleet"
+        return number, 0, 8, 0, 0, 0.0, 0.0, streams, ()
 
     counter.book(blind(n, place=n) for n in range(2_000))
     while len(counter.slots) < 2_000:
@@ -397,3 +398,42 @@ def test_the_hottest_router_outlasts_a_wave_of_the_planners_chances_that_all_com
     counter.slots.clear()
     counter.run(3, lambda _: HUB[0], lag_s=1.0)
     assert most_excess(list(counter.slots.values()), 90) < 4
+
+
+def test_doubtful_probes_go_in_random_order_so_that_the_first_are_a_sample():
+    """In their own order, the last quarter would reach the hub at the speed of the others."""
+    counter = Counter(ONLY_HUB)
+    counter.calendar.credit({address(n): 1 for n in range(100, 20_000)})
+    counter.book(claim(n, []) for n in range(4_000))
+    counter.run(60, lambda n: HUB[0] if n >= 3_000 else None, lag_s=0.5)
+    assert len(counter.slots) == 4_000
+    assert most_excess([at for n, at in counter.slots.items() if n >= 3_000], 100) < 6
+
+
+def test_a_stream_that_meets_no_router_twice_keeps_gaining_speed():
+    counter = Counter(ONLY_HUB)
+    counter.calendar.credit({address(n): 1 for n in range(100, 20_000)})
+    counter.book(claim(n, []) for n in range(10_000))
+    counter.run(25, lambda n: address(100 + n), lag_s=0.3)
+    assert len(counter.slots) == 10_000
+
+
+def test_a_rush_takes_back_the_speed_that_a_stream_had_earned():
+    counter = Counter(ONLY_HUB)
+    counter.calendar.credit({address(n): 1 for n in range(100, 20_000)})
+    counter.book(claim(n, []) for n in range(20_000))
+    counter.run(20, lambda n: HUB[0] if counter.slots[n] > 15 else None, lag_s=0.3)
+    slots = list(counter.slots.values())
+    assert sum(14 < at < 15 for at in slots) > 500
+    assert most_excess([at for at in slots if at > 15.7], 50) < 3
+
+
+def test_a_halted_shard_trusts_only_slots_that_were_made_after_its_answers_were_heard():
+    booker, halted = Booker(0, 1), []
+    for turn in range(9):
+        booker.ask([], 0.0, now := turn * TICK_S, eager=True)
+        if turn == 5:  # while that Booking is under way
+            booker.halt()
+        booker.accept(Slots(1, now, True), now)
+        halted += [turn] * booker.is_halted
+    assert halted == [5, 6]

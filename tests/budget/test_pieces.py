@@ -42,7 +42,7 @@ def ask_all(pieces, replies, is_tied=False, hops_apart=0):
         keeper.adopt(keeper.identifier.weigh(evidence), 0.0)
     assert len({counter.calendar.routers[piece].router for piece in pieces}) == len(pieces)
     counter.book(
-        (*claim(n, [(pieces[n % len(pieces)], 1.0)])[:8], (), ((pieces[n % len(pieces)], 1.0),))
+        (*claim(n, [(pieces[n % len(pieces)], 1.0)])[:7], (), ((pieces[n % len(pieces)], 1.0),))
         for n in range(2_000)
     )
     counter.run(5)

@@ -36,3 +36,13 @@ def test_a_silence_keeps_its_place_until_no_late_error_can_come():
     assert not discovery.tick(LATE_S - 0.1)
     discovery.take_passage(requests[0])
     assert discovery.tick(LATE_S) == requests[3:]
+
+
+def test_repeats_of_a_hop_that_their_flow_has_passed_are_not_held():
+    discovery = Discovery(OUTLOOK)
+    flow = crowd(discovery)[0].flow
+    discovery.take_hop(flow, 9)
+    for hop in 9, 10:
+        repeat = Request()
+        repeat.flow, repeat.hop_limit, repeat.flags, repeat.footprint = flow.again(), hop, 0, ()
+        assert discovery.holds(repeat) == (hop > 9)

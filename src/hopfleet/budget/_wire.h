@@ -4,7 +4,7 @@
 
 /* In the byte order of the machine. `joined` hashes follow it, and then `named` guesses. */
 typedef struct {
-    long long id, bunch;
+    long long id;
     double rank, hold_s, delay_s;
     int vantage;
     unsigned char hop_limit, flags, joined, named;
@@ -57,8 +57,8 @@ static uint64_t hash_of(PyObject *name) {
 static int write_wish(PyObject *claim, Wish *wish) {
     PyObject *keys, *footprint, *address, *chance;
     *wish = (Wish){0};
-    if (!PyArg_ParseTuple(claim, "LibbLdddO!O!", &wish->id, &wish->vantage, &wish->hop_limit,
-                          &wish->flags, &wish->bunch, &wish->rank, &wish->hold_s, &wish->delay_s,
+    if (!PyArg_ParseTuple(claim, "LibbdddO!O!", &wish->id, &wish->vantage, &wish->hop_limit,
+                          &wish->flags, &wish->rank, &wish->hold_s, &wish->delay_s,
                           &PyTuple_Type, &keys, &PyTuple_Type, &footprint))
         return -1;
     for (; wish->joined < PyTuple_GET_SIZE(keys) && wish->joined < MOST_STREAMS; wish->joined++)

@@ -25,13 +25,13 @@ TRACE_TIMEOUT_S = 60.0  # after which a live trace asks no further hop
 LATE_S = 3.3
 LONGEST_DELAY_S = 0.15  # one way; a probe that takes longer is booked as if it took this
 
-Pools: TypeAlias = tuple[bytes | int, ...]  # the narrowest first; see `shard.outlook`
+Streams: TypeAlias = tuple[bytes | int, ...]  # the narrowest first; see `shard.outlook`
 # A chance below 0 is a precaution: it is booked like any other, but foresees nothing.
 Chances: TypeAlias = tuple[tuple[Address | None, float], ...]
 
-# id, vantage, hop limit, flags, a hash of its vantage and prefix, rank,
+# id, vantage, hop limit, flags, rank,
 # the time that it takes to tell its agent, and its delay to the router
-Claim: TypeAlias = tuple[int, int, int, int, int, float, float, float, Pools, Chances]
+Claim: TypeAlias = tuple[int, int, int, int, float, float, float, Streams, Chances]
 # a claim's id, who spent an error on its probe, its vantage, whether that was an Unreachable,
 # half its round trip, and the hop limit with which a Time Exceeded came back
 Answer: TypeAlias = tuple[int, Address | None, int, bool, float, int]

@@ -27,7 +27,7 @@ from hopfleet.shard.notebook import Notebook
 from hopfleet.shard.outlook import Outlook
 from hopfleet.shard.places import Places
 from hopfleet.shard.replay import Replay
-from hopfleet.shard.requests import Request, bunch
+from hopfleet.shard.requests import Request
 from hopfleet.shard.witness import Witness
 
 _NO_HOP = {  # and their counters
@@ -263,7 +263,6 @@ class Dispatcher:
                         vantage,
                         hop,
                         flags,
-                        bunch(flow),
                         flow.rank,
                         desk.notice_s(vantage),
                         delay_s(flow, hop, footprint),

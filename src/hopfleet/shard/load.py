@@ -55,7 +55,7 @@ class Meter:
         rates = {kind: limit.rate for kind, limit in learned.items()}
         accounts = router, *router.gates.values(), *([router.family] if router.hosted else [])
         waiting = sum(account.waiting for account in accounts)
-        if router.name and router.owed_s(now):  # its probes pass between its queue and their pools'
+        if router.name and router.owed_s(now):  # its probes pass between its queue and others
             waiting = max(waiting, round(router.queued))
         backlog_s, replies = self._backlogs.get(router, (0.0, 0.0))
         return RouterLoad(

@@ -1,4 +1,4 @@
-"""Where a probe may land besides where its planner says: its pools, precautions and shadows."""
+"""Where a probe may land besides where its planner says: its streams and precautions."""
 
 from collections import defaultdict
 from collections.abc import Hashable
@@ -16,7 +16,7 @@ from hopfleet.core.bookings import (
     SEEKING,
     SHADOW,
     Chances,
-    Pools,
+    Streams,
     shadow,
 )
 from hopfleet.core.findings import NO_PREFIX, LimitKind, Purpose
@@ -73,8 +73,8 @@ class Outlook:
 
     def sort(
         self, flow: Flow, hop: int, footprint: Footprint, like: tuple[Hashable, ...]
-    ) -> tuple[Pools, int]:
-        """A probe's pools and flags."""
+    ) -> tuple[Streams, int]:
+        """A probe's streams and flags."""
         flags = LIVE if flow.purpose is None else ALIAS if flow.purpose is Purpose.ALIAS else 0
         flags |= SEEKING if like[0] == "census" else 0
         beyond, named, guess, surest = 0.0, 0.0, None, 0.0

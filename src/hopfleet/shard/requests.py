@@ -1,7 +1,7 @@
 """A probe that a planner has asked for."""
 
 from hopfleet.core.addresses import Address
-from hopfleet.core.bookings import NAMELESS, Chances, Pools
+from hopfleet.core.bookings import NAMELESS, Chances, Streams
 from hopfleet.core.findings import NO_PREFIX
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Future
@@ -31,7 +31,7 @@ class Request(Future[Result | None]):
     wait_s: float
     step: str
     flags: int
-    pools: Pools
+    pools: Streams
     footprint: Chances
     claim: int  # its latest
     slot: float
@@ -42,10 +42,6 @@ class Request(Future[Result | None]):
 def toward(flow: Flow) -> int:
     """Its prefix, or a live trace's target."""
     return int.from_bytes(flow.target) if flow.prefix == NO_PREFIX else flow.prefix
-
-
-def bunch(flow: Flow) -> int:
-    return hash((flow.vantage, toward(flow)))
 
 
 def spender(result: Result, is_to_router: bool) -> Address | None:
