@@ -22,6 +22,18 @@ def test_a_last_hop_that_each_vantage_enters_by_its_own_link_answers_about_once_
         assert requests_at(count_right(drawing, seed), *drawing.routers("edge")) < 1.5 * 4_000
 
 
+def test_nor_more_often_when_its_identity_changes():
+    drawing = Drawing().sites("core agg edge", 1, 3_000, [Fate.DARK])
+
+    def prepare(count):
+        own = count.network.addresses_of(*drawing.routers("edge"))
+        for n in range(20):
+            count.prober.at(5 * n, count.census.identify, dict.fromkeys(own, bytes([n] * 16)))
+
+    count = count_right(drawing, prepare=prepare)
+    assert requests_at(count, *drawing.routers("edge")) < 1.2 * 3_000
+
+
 def test_few_prefixes_need_an_inquiry(monkeypatch):
     run, inquiries = Inquiry.run, []
     monkeypatch.setattr(Inquiry, "run", lambda self: inquiries.append(self) or run(self))

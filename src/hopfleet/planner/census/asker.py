@@ -60,7 +60,8 @@ class Context:
 
     def __post_init__(self) -> None:
         self.bulk = Turnstile(self.prober.tasks, constants.BULK_WINDOW)
-        self._second_opinions, self.second_looks = Pool(self.random), Pool(self.random)
+        self._second_opinions = Pool(self.random, self.identities)
+        self.second_looks = Pool(self.random, self.identities)
         self.streams = itertools.count(1)
 
     def router(self, address: Address) -> Address:
@@ -68,7 +69,7 @@ class Context:
 
     def spares_second_opinion(self, last_hop: Address) -> bool:
         cool = 0.0 if self.prober.learned_rate(last_hop) else COOL
-        return is_identity(last_hop) and self._second_opinions.spares(self.router(last_hop), cool)
+        return is_identity(last_hop) and self._second_opinions.spares(last_hop, cool)
 
     def await_others(self, ends: Mapping[int, End], present: set[int]) -> bool:
         """If too few vantages have tried these ends, the others do once they come."""

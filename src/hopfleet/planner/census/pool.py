@@ -1,6 +1,7 @@
 """Evidence that the prefixes behind one router share."""
 
 from collections import Counter
+from collections.abc import Mapping
 from random import Random
 
 from hopfleet.core.addresses import Address
@@ -15,14 +16,20 @@ class Pool:
     The more prefixes a router has the fewer are asked: some 450 of 20,000, at random.
     """
 
-    def __init__(self, random: Random) -> None:
-        self._random = random
-        self._counts: Counter[Address] = Counter()
+    def __init__(self, random: Random, identities: Mapping[Address, Address]) -> None:
+        self._random, self._identities = random, identities
+        self._counts: Counter[Address] = Counter()  # of prefixes, by router
+        # By address, its part of those and under which router, since identities change.
+        self._parts: dict[Address, tuple[int, Address]] = {}
         self._most = 0
 
-    def spares(self, router: Address, cool: float = 0.0) -> bool:
+    def spares(self, last_hop: Address, cool: float = 0.0) -> bool:
         """Of its next prefix. Never while it has at most the `cool` share of the busiest one's."""
-        count = self._counts[router] = self._counts[router] + 1
+        router = self._identities.get(last_hop, last_hop)
+        part, former = self._parts.get(last_hop, (0, router))
+        self._parts[last_hop] = part + 1, router
+        self._counts[former] -= part
+        count = self._counts[router] = self._counts[router] + part + 1
         self._most = max(self._most, count)
         chance = max(ALL_ASKED / count, LEAST_SHARE)
         return count > cool * self._most and self._random.random() >= chance

@@ -111,7 +111,7 @@ class SecondLooks:
         context, address = self._context, repeat.last_hop
         if not repeat.is_silence or address in self._unsteady:
             return False
-        if is_spared := context.second_looks.spares(context.router(address)):
+        if is_spared := context.second_looks.spares(address):
             self._spared[address].append(prefix)
         return is_spared
 
