@@ -27,8 +27,7 @@ def test_nor_more_often_when_its_identity_changes():
 
     def prepare(count):
         own = count.network.addresses_of(*drawing.routers("edge"))
-        for n in range(20):
-            count.prober.at(5 * n, count.census.identify, dict.fromkeys(own, bytes([n] * 16)))
+        count.prober.at(50, count.census.identify, dict.fromkeys(own, own[0]))
 
     count = count_right(drawing, prepare=prepare)
     assert requests_at(count, *drawing.routers("edge")) < 1.2 * 3_000

@@ -76,7 +76,7 @@ class SecondLooks:
         """The map shows a pair the hops of its own loop, wherever the prefix ends for others."""
         for view, trace, end, _ in opinions:
             if (trace.turn or trace.period()) and not self._are_alike(end, verdict):
-                repeat = Repeat.of(trace, end)
+                repeat = replace(Repeat.of(trace, end), since=trace.since)
                 self._work.start(self._look(trace.flow.prefix, view.vantage, repeat))
 
     def _are_alike(self, one: End | Repeat, other: End | Repeat) -> bool:
