@@ -32,9 +32,18 @@ FAIR = 0.1
 LIKELY = 0.25
 SURE = 0.85
 SLIGHT = 0.04
+RECENT_PROBES = 8
 
 _ECHOES = frozenset({Method.ICMP, Method.TOO_BIG, Method.BIG_ECHO})
 _encode = msgspec.msgpack.Encoder(enc_hook=hash).encode
+
+
+class _Met(msgspec.Struct, gc=False):
+    """An origin's blind probes. They may be too few for its stream, which forgets in seconds."""
+
+    asked: int = 0
+    refuser: Address | None = None  # the latest
+    refused: float = 0.0  # the recent share
 
 
 class Outlook:
@@ -50,7 +59,7 @@ class Outlook:
         self._expiries: set[tuple[Address, int, int]] = set()  # at tight routers: vantage and hop
         self._unrefused: set[int] = set()  # prefixes that cost no Unreachables
         self._bursts: dict[bytes, int] = {}  # by origin
-        self._met: set[bytes] = set()  # origins toward which some router has answered
+        self._met: defaultdict[bytes, _Met] = defaultdict(_Met)  # by origin
         self.revise(job)
 
     def revise(self, job: Job) -> None:
@@ -93,7 +102,7 @@ class Outlook:
         kind = 3 if flags & ALIAS else is_blind + (is_blind and origin not in self._met)
         # Whatever the planner says, probes with one guess go wrong in one way, paths converge near
         # their destination and near their vantage, and a step moves from hop to hop as a wave.
-        place, step = flow.vantage << 8 | hop, _encode((like[0], hop, kind))
+        place, step = flow.vantage << 9 | hop << 1 | is_blind, _encode((like[0], hop, kind))
         wide = origin + bytes([is_blind]), place, step, -1 - kind
         own = _encode((like, is_blind))
         if guess:
@@ -116,6 +125,8 @@ class Outlook:
                 flags |= BEYOND
             if doubt > LIKELY:
                 precautions += self._past(last, doubt, bool(flags & LIVE))
+        if _is_blind_and_far(request) and (met := self._met.get(self.origin(flow))) and met.refuser:
+            precautions += ((met.refuser, -met.refused),) if met.refused > FAIR else ()
         refuser, hops = self._refusers.get(flow.prefix, (None, 0))
         if refuser and request.hop_limit >= hops:
             flags |= BEYOND
@@ -185,10 +196,13 @@ class Outlook:
             if budget := self._listed.get(result.responder):
                 self._bursts[self.origin(flow)] = min(budget.burst, self.burst_toward(flow))
 
-    def count(self, request: Request, router: Address | None) -> None:
+    def count(self, request: Request, router: Address | None, is_refused: bool) -> None:
         """Take who answered, once no late error is likely any more."""
-        if router and not router.startswith(SHADOW) and request.hop_limit > NEAR_HOPS:
-            self._met.add(self.origin(request.flow))
+        if _is_blind_and_far(request):
+            met = self._met[self.origin(request.flow)]
+            met.asked = min(met.asked + 1, RECENT_PROBES)
+            met.refused += (is_refused - met.refused) / met.asked
+            met.refuser = router if is_refused else met.refuser
         if last := self.last_before(request.flow, request.hop_limit):
             self._passed[last[0]] += 1
             if router and self._gauges.are_one(router, last[0]):
@@ -215,6 +229,10 @@ class Outlook:
             return None
         router = self.spender(flow, result) or result.responder
         return self._gauges.identities.get(router, router), hop - result.hop_limit
+
+
+def _is_blind_and_far(request: Request) -> bool:
+    return not request.footprint and request.hop_limit > NEAR_HOPS
 
 
 def _before(flow: Flow, hop_limit: int) -> Result | None:

@@ -10,7 +10,7 @@ from hopfleet.core.bookings import ALIAS, COPY, LATE_S, NO_CLAIM, shadow
 from hopfleet.core.probes import ADDRESS_UNREACHABLE, Outcome, Result
 from hopfleet.planner.probing import Flow
 from hopfleet.shard.booker import Booker
-from hopfleet.shard.discovery import Discovery
+from hopfleet.shard.discovery import DISCOVERY_S, Discovery
 from hopfleet.shard.gauges import Gauges
 from hopfleet.shard.misses import Misses
 from hopfleet.shard.outlook import SURE, Outlook
@@ -30,7 +30,7 @@ class Witness:
         self._misses = Misses(booker, gauges, outlook)
         self.repeats = self._misses.twins  # for the dispatcher to take
         self._forget_at, self._shadows = now, Shadows()
-        self._silent: list[tuple[float, int, Request]] = []  # a heap, by when each is judged
+        self._silent: list[tuple[float, int, bool, Request]] = []  # a heap, by when each is due
         self._unanswered: tuple[dict[int, Request], dict[int, Request]] = ({}, {})
         self._unnamed: Counter[tuple[Address, int]] = Counter()  # replies, by router and time
         self._answered_late: set[int] = set()
@@ -38,15 +38,15 @@ class Witness:
     def tick(self, now: float) -> None:
         self._misses.tick(now)
         while self._silent and self._silent[0][0] < now:
-            due, probe_id, request = heapq.heappop(self._silent)
+            _, probe_id, is_new, request = heapq.heappop(self._silent)
             if probe_id in self._answered_late:
                 continue
-            if not self._tell_silence(request, now, is_new=due == request.slot + LATE_S):
-                heapq.heappush(self._silent, (now + LATE_S, probe_id, request))
+            if not self._tell_silence(request, now, is_new):
+                heapq.heappush(self._silent, (now + LATE_S, probe_id, False, request))
         if now >= self._forget_at:
             self._forget_at = now + MEMORY_S
             self._unanswered = ({}, self._unanswered[0])
-            self._answered_late.intersection_update(each for _, each, _ in self._silent)
+            self._answered_late.intersection_update(each[1] for each in self._silent)
             self._unnamed.clear()
             self._misses.fade()
             self._shadows.fade()
@@ -60,7 +60,11 @@ class Witness:
         self._misses.take(request, result, router)
         if result.outcome is Outcome.UNANSWERED:
             self._unanswered[0][result.id] = request
-            heapq.heappush(self._silent, (request.slot + LATE_S, result.id, request))
+            # A late error takes as long to get here as this result did.
+            due = now + max(DISCOVERY_S - max(request.wait_s - self._gauges.wait_s, 0), 0)
+            heapq.heappush(
+                self._silent, (max(due, request.slot + LATE_S), result.id, True, request)
+            )
             return
         is_hop = result.outcome is Outcome.TIME_EXCEEDED
         back = result.rtt_ms, result.reply_hop_limit * is_hop
@@ -150,7 +154,7 @@ class Witness:
         rtt_ms: float = 0.0,
         reply_hop_limit: int = 0,
     ) -> None:
-        self._outlook.count(request, router)
+        self._outlook.count(request, router, refused)
         answer = (
             request.claim,
             router,
