@@ -27,6 +27,8 @@ def kind_of(account):
         return getattr(account, "kind", type(account).__name__)
     if account.is_shadow:
         return "shadow"
+    if len(account.identity) < 16:
+        return "newcomers"
     if account.rate < account.pace.budget.rate:
         return "learned limit"
     return "slow start" if account.allowance_s > account.slot_s else "own slots"

@@ -1,6 +1,6 @@
 """Pieces that no vote merges, as they were found at overrun routers."""
 
-from itertools import pairwise
+from itertools import count, pairwise
 
 import numpy as np
 
@@ -8,7 +8,7 @@ from hopfleet.aliases.hosts import EXPLORED_REPLIES, Hosts
 from hopfleet.aliases.identities import Identities
 from hopfleet.budget._calendar import pack_answers
 from hopfleet.core.addresses import parse
-from hopfleet.core.bookings import ANSWER
+from hopfleet.core.bookings import ANSWER, ECHOED
 from hopfleet.core.findings import Signals
 from hopfleet.core.job import Budget, Router
 
@@ -23,23 +23,35 @@ class Sketch:
     def __init__(self, **listed):
         routers = [Router(name, tuple(found), Budget()) for name, found in listed.items()]
         self.identities, self.known, self.hosts, self.located = Identities(routers), {}, {}, {}
-        self._search = Hosts(self.identities, 8, {}, {})
+        self._search, self._flows = Hosts(self.identities, 8, {}, {}), count(1)
 
     def hear(self, *addresses, vantages=range(3), hops=9, rtt_s=0.05, replies=20):
         """Each vantage is a hop further away than the one before."""
         turn = [(0, a, v, False, rtt_s / 2, 64 - hops - v) for v in vantages for a in addresses]
-        self._search.hear(np.frombuffer(pack_answers(turn * replies), ANSWER))
+        self._tell(turn * replies)
 
     def path(self, *addresses):
         for near, far in pairwise(addresses):
             self.identities.add_step(near, far)
+        self.flow(*addresses)
+
+    def flow(self, *addresses):
+        """They answer one flow in a row. The vantage sees them all alike, and so parts none."""
+        first = 100 * next(self._flows)
+        self._tell([(0, a, 7, False, 0.01, 60, first + n) for n, a in enumerate(addresses)])
+
+    def echo(self, address, hops=9):
+        self._tell([(ECHOED, address, n, False, 0.02, 64 - hops - n) for n in range(3)])
+
+    def _tell(self, answers):
+        self._search.hear(np.frombuffer(pack_answers(answers), ANSWER))
 
     def booked(self, address):
         """The identities at which a probe for the address is booked."""
         self.known |= self.identities.settle()
         for _ in range(2):  # the first of a wave finds the others only at its next look
             self._search.revisit(self.located)
-            hosts, located = self._search.locate(1)
+            hosts, located = self._search.look(1)
             self.hosts |= hosts
             self.located |= located
         chain = [self.known.get(address, address)]
@@ -119,7 +131,7 @@ def test_the_egresses_of_a_router_stay_together_however_well_they_are_explored()
     for link, egress in enumerate(egresses):
         sketch.path(end(f"c{link}", 0, 1), egress, end(f"a{link}", 0, 2))
     sketch.hear(*egresses, replies=EXPLORED_REPLIES)
-    assert sketch.share(*egresses) and not any(sketch.located.values())
+    assert sketch.share(*egresses) and not any(it.is_whole for it in sketch.located.values())
 
 
 def test_routers_in_other_places_are_proved_whole():
@@ -129,14 +141,36 @@ def test_routers_in_other_places_are_proved_whole():
         sketch.path(router, end("b", link, 1))
         sketch.hear(router, vantages=range(5), **place)
     assert [sketch.booked(router) for router in routers] == [[router] for router in routers]
-    assert all(sketch.located[router] for router in routers)
+    assert all(sketch.located[router].is_whole for router in routers)
 
 
 def test_a_router_that_few_vantages_see_is_not_proved_whole():
     sketch, router = Sketch(), end("a", 0, 1)
     sketch.path(router, end("b", 0, 1))
     sketch.hear(router, replies=EXPLORED_REPLIES)
-    assert sketch.booked(router) == [router] and sketch.located == {router: False}
+    assert sketch.booked(router) == [router] and sketch.located[router] == (
+        4 / 8,
+        True,
+        False,
+        False,
+    )
+
+
+def test_an_ingress_finds_its_router_before_any_link_is_proved():
+    sketch, hub, new, onward = Sketch(), *(end(name, 0, 1) for name in "abc")
+    sketch.hear(hub, vantages=[0])
+    sketch.flow(hub, onward)
+    sketch.flow(new, onward)
+    assert sketch.booked(new) == [new, hub]
+
+
+def test_echoes_compare_addresses_that_no_vantage_has_seen_both_of():
+    sketch, hub, piece, other = Sketch(), *(end(name, 0, 1) for name in "abc")
+    for vantage, (address, hops) in enumerate([(hub, 9), (piece, 9), (other, 7)]):
+        sketch.hear(address, vantages=[vantage], replies=5)
+        sketch.echo(address, hops)
+    assert sketch.share(hub, piece) and not sketch.share(hub, other)
+    assert sketch.located[other].is_located
 
 
 def test_pieces_that_forward_alike_may_reply_by_different_ways():

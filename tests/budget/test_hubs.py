@@ -1,6 +1,7 @@
-"""Whole rounds through an unlisted hub of many addresses that ignores alias probes and Echoes."""
+"""Whole rounds through an unlisted hub of many addresses that gives no alias signal."""
 
 from dataclasses import replace
+from itertools import product
 
 import numpy as np
 import pytest
@@ -48,9 +49,10 @@ def scattered(network):
     return replace(network, addresses=addresses, by_address=network.by_address[order])
 
 
-@pytest.mark.parametrize("hub", HUBS)
-def test_it_is_not_overrun(tmp_path, hub):
-    network = scattered((drawing := HUBS[hub]()).network())
+@pytest.mark.parametrize(("hub", "echoes"), product(HUBS, [False, True]))
+def test_it_is_not_overrun(tmp_path, hub, echoes):
+    drawing = HUBS[hub]()
+    network = scattered(drawing.set(" ".join(drawing.names), echoes=echoes).network())
     run = simulate(network, network.job(), tmp_path / "map", limit_s=90)
     assert tally(drawing, run, "hub")["requests"] > 500
     assert not overrun(drawing, run)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from hopfleet.aliases.hosts import EXPLORED_REPLIES
+from hopfleet.aliases.hosts import Standing
 from hopfleet.budget.routers import Routers
 from hopfleet.core.job import Job
 
@@ -23,12 +23,17 @@ def test_a_proof_earns_the_full_share_and_a_long_queue_does_not(routers):
     (hub := routers[HUB].router).queued = 10_000
     routers.review(hub)
     assert rate_of(hub) < 20
-    routers.admit({HUB: True})
+    routers.admit({HUB: Standing(is_whole=True)})
     assert rate_of(hub) == pytest.approx(50)
 
 
+def test_pieces_that_different_vantages_see_divide_the_share(routers):
+    routers.admit({HUB: Standing(0.7), PIECE: Standing(0.3)})
+    assert [rate_of(routers[it].router) for it in (HUB, PIECE)] == pytest.approx([5 + 35, 5 + 15])
+
+
 def test_what_the_last_round_explored_starts_at_its_full_share(routers):
-    routers.remember({HUB: EXPLORED_REPLIES, PIECE: 1})
+    routers.remember({HUB: 1_000, PIECE: 1})
     hub, piece = routers[HUB].router, routers[PIECE].router
     assert rate_of(hub) == pytest.approx(50) and not hasattr(hub, "block")
-    assert rate_of(piece) < 13 and hasattr(piece, "block")
+    assert rate_of(piece) < 6 and hasattr(piece, "block")

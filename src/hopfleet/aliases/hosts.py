@@ -1,29 +1,41 @@
 """Identities that may be pieces of a busier one, their *host*, though no vote has merged them.
 
-Pieces of one router lie in one place. So do a few routers, such as the branches of a balancer.
-Those get their own shares once they have been asked often enough for their links to part them.
+A router's pieces lie in one place, and its ingresses lead to the same addresses. The branches of a
+balancer lie in one place too. They get shares of their own once their links have parted them.
 """
 
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping
 from itertools import islice
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from hopfleet.aliases.identities import Identities
-from hopfleet.aliases.positions import Columns, Places, Positions, agree, are_as_far, places
+from hopfleet.aliases.positions import Position, Positions
+from hopfleet.aliases.steps import Steps
 from hopfleet.core.addresses import Address, is_identity
+from hopfleet.core.bookings import ECHOED
 
-# An identity is looked at whenever its replies have doubled, or grown by so many.
+# An identity is looked at whenever its replies have tripled, or grown by so many.
 LONGEST_STEP = 256
-LOCATED_REPLIES = 8  # after which one without a host is a router of its own
-# After so many, votes would have merged it with the rest of its router. Links onward need fewer.
-EXPLORED_REPLIES, LINKED_REPLIES = 300, 50
-
-COMPARED, SEARCHED = 16, 3  # of its vantages
-SURE_VANTAGES = 3  # fewer agree by chance, so they count only between neighbours or in one block
-CANDIDATES = 6
 LOOKS_PER_CALL = 600
+CANDIDATES = 6  # of each kind, in one look
+
+LOCATED_REPLIES = 32  # after which one that leads nowhere and answers no Echo is no newcomer either
+# After so many, votes would have merged it with the rest of its router: sooner by links or aliases.
+EXPLORED_REPLIES, LINKED_REPLIES = 300, 30
+
+SURE_VANTAGES = 3  # fewer agree by chance, so they count only between neighbours or in one block
+SHARED_STEPS, COMPARED_STEPS = 2, 32
+
+
+class Standing(NamedTuple):
+    seen_by: float = 0.0  # this part of the vantages
+    is_located: bool = False  # it could be compared with the others
+    is_settled: bool = False  # and that has left no doubt about its host
+    is_whole: bool = False  # no other piece of its router can stay unnoticed
 
 
 class Hosts:
@@ -37,7 +49,7 @@ class Hosts:
         replies: Mapping[Address, int],
     ) -> None:
         self._identities, self._hosts, self._remembered = identities, dict(hosts), replies
-        self._positions = Positions(vantages)
+        self._positions, self._steps = Positions(vantages), Steps()
         self._sure = min(SURE_VANTAGES, vantages)
         self._columns: dict[Address, int] = {}
         self._addresses: list[Address] = []
@@ -56,120 +68,140 @@ class Hosts:
             self._counts = np.pad(self._counts, ((0, 0), (0, len(self._addresses))))
         columns = np.fromiter(map(self._columns.__getitem__, addresses), np.intp)
         replies, due_at, _ = self._counts
-        np.add.at(replies, columns, 1)
-        self.revisit(self._addresses[n] for n in columns[replies[columns] >= due_at[columns]])
-        timed = answers[is_timed := answers["reply_hop_limit"] > 0]
-        seen = places(timed["reply_hop_limit"], 2 * timed["delay_s"])
-        self._positions.record(columns[is_timed], timed["vantage"], seen)
+        is_error, is_timed = answers["id"] != ECHOED, answers["reply_hop_limit"] > 0
+        np.add.at(replies, columns[is_error], 1)
+        due = columns[replies[columns] >= due_at[columns]].tolist()
+        due += self._positions.record(columns[is_timed], answers[is_timed])
+        due += self._steps.record(columns[hops := is_error & is_timed], answers["flow_hop"][hops])
+        self.revisit(self._addresses[column] for column in due)
 
     def revisit(self, addresses: Iterable[Address]) -> None:
         self._due |= dict.fromkeys(addresses)
 
-    def locate(self, effort: float) -> tuple[dict[Address, Address | None], dict[Address, bool]]:
-        """Changes in hosts. And identities whose place is known: whether each is proved whole."""
+    def look(self, effort: float) -> tuple[dict[Address, Address | None], dict[Address, Standing]]:
+        """Changes in hosts, and the standing of each identity that was due."""
         identities, due = self._identities, list(islice(self._due, round(effort * LOOKS_PER_CALL)))
         for address in due:
             del self._due[address]
+        looked = {each: self._weigh(each) for each in dict.fromkeys(map(identities.name_of, due))}
         changed: dict[Address, Address | None] = {}
-        located = {}
-        for identity in (looked := list(dict.fromkeys(map(identities.name_of, due)))):
-            if not (columns := self._columns_of(identity)):
+        standings = {}
+        for identity, columns in looked.items():
+            if not columns or identities.is_listed(identity):
                 continue
-            replies, before = self._schedule(columns), self._hosts.get(identity)
-            host, is_alone = self._find_host(identity, columns)
-            if replies >= LOCATED_REPLIES:
-                located[identity] = self._is_whole(identity, columns, is_alone)
-            if host and host != before:
+            position, replies = self._positions.of(columns), self._counts[0, columns].sum()
+            host, is_alone = self._find_host(identity, columns, position)
+            standings[identity] = self._standing(identity, columns, position, host, is_alone)
+            if host and host != self._hosts.get(identity):
                 changed[identity] = self._hosts[identity] = host
-            elif before and not host and replies >= LOCATED_REPLIES:
+            elif not host and identity in self._hosts and replies >= LOCATED_REPLIES:
                 changed[identity] = None
-                del self._hosts[identity]
-                if (former := identities.name_of(before)) not in looked:
-                    looked.append(former)  # which it may merely have outgrown
-        return changed, located
+                self._due[self._hosts.pop(identity)] = None  # which it may merely have outgrown
+        return changed, standings
 
-    def _schedule(self, columns: list[int]) -> int:
+    def _weigh(self, identity: Address) -> list[int]:
+        """Set its next look, and return its columns, the busiest first."""
         replies, due_at, weights = self._counts
-        weights[columns] = total = int(replies[columns].sum())
-        due_at[columns] = replies[columns] + max(min(total, LONGEST_STEP) // len(columns), 1)
-        return total
+        columns = sorted(self._columns_of(identity), key=replies.item, reverse=True)
+        total = sum(map(replies.item, columns))
+        earlier = sum([self._remembered.get(self._addresses[each], 0) for each in columns])
+        for column in columns:
+            due_at[column] = replies[column] + min(2 * total, LONGEST_STEP) // len(columns) + 1
+            weights[column] = total + earlier
+        return columns
 
-    def _find_host(self, identity: Address, columns: list[int]) -> tuple[Address | None, bool]:
+    def _standing(
+        self,
+        identity: Address,
+        columns: list[int],
+        position: Position,
+        host: Address | None,
+        is_alone: bool,
+    ) -> Standing:
+        identities, weight = self._identities, self._weight(identity)
+        is_whole = weight >= LINKED_REPLIES and (
+            identities.has_aliases(identity)
+            or (is_alone and position.is_comparable and identities.leads_on(identity))
+        )
+        leads_on = any(map(self._steps.after.get, columns))
+        is_located = position.is_comparable or leads_on or weight >= LOCATED_REPLIES
+        is_settled = is_whole or (position.is_echoed and (is_alone or host is not None))
+        return Standing(position.seen_by, is_located, is_settled, is_whole)
+
+    def _find_host(
+        self, identity: Address, columns: list[int], position: Position
+    ) -> tuple[Address | None, bool]:
         """And whether it is alone in its place."""
-        is_alone, asked = True, self._asked(columns)
-        for other, is_alike in self._in_its_place(identity, columns):
+        is_alone = True
+        for other, is_alike in self._in_its_place(identity, columns, position):
+            if self._identities.are_apart(identity, other):
+                continue
             is_alone, pair = False, (identity, other)
             is_parted = not is_alike and all(map(self._is_explored, pair))
             if is_parted and not all(map(self._identities.may_be_egresses, pair)):
                 continue
-            if 2 * self._asked(self._columns_of(other)) >= asked:  # pieces grow side by side
+            if 2 * self._weight(other) >= self._weight(identity):  # pieces grow side by side
                 return other, False
         return None, is_alone
 
     def _in_its_place(
-        self, identity: Address, columns: list[int]
+        self, identity: Address, columns: list[int], position: Position
     ) -> Iterator[tuple[Address, bool]]:
-        """Those that most common vantages see there, and whether each also forwards alike."""
-        if not self._may_have_pieces(identity):
+        """Those that forward alike, and then those that most common vantages see there."""
+        identities, positions = self._identities, self._positions
+        if not is_identity(identity):
             return
-        identities, position = self._identities, self._positions.of(columns)
-        vantages = np.flatnonzero(position)
-        vantages = vantages[:: len(vantages) // COMPARED + 1]
-        position = position[vantages]
-
-        def agreed(other: Address, by: Callable[[Places, Places], NDArray[np.bool_]]) -> int:
-            """By how many vantages, or -1 if it is proved apart."""
-            seen = self._positions.seen_from(vantages, self._columns_of(other)).max(1, initial=0)
-            count = int(by(seen, position).sum())
-            is_apart = 2 * count < np.count_nonzero(seen) or identities.are_apart(identity, other)
-            return -1 if is_apart else count
-
-        alike = filter(self._may_have_pieces, identities.forwarding_alike(identity))
-        for other in islice(alike, CANDIDATES):
-            if agreed(other, are_as_far) >= 0:
+        # A loop's faces and the ends of long branches seem further away than their router.
+        for other in self._others(identity, self._forwarding_alike(columns)):
+            if not positions.echo_apart(position, self._columns_of(other)):
                 yield other, True
-        for other in islice(self._candidates(identity, columns[0], vantages, position), CANDIDATES):
-            count = agreed(other, agree)
-            if count >= self._sure or (count > 0 and identities.are_close(identity, other)):
+        for other in self._others(identity, self._lying_alike(columns[0], position)):
+            agreed, common = positions.compare(position, self._columns_of(other))
+            is_likely = agreed >= self._sure or identities.are_close(identity, other)
+            if is_likely and 2 * agreed >= common:
                 yield other, False
 
-    def _candidates(
-        self, identity: Address, column: int, vantages: Columns, position: Places
-    ) -> Iterator[Address]:
-        """The surest first, and of those the busiest. Small ones will find this one themselves."""
-        step, weights = (len(vantages) - 1) // SEARCHED + 1 or 1, self._counts[2]
-        near = self._positions.at(vantages[::step], position[::step])
-        near = near[weights[near] >= min(weights[column] / 2, LINKED_REPLIES)]
-        seen = self._positions.seen_from(vantages, near)
-        votes = 2 * agree(seen, position[:, None]).sum(axis=0) - (seen > 0).sum(axis=0)
-        order = np.lexsort((-weights[near], -np.minimum(votes, self._sure)))
-        found = {identity}
-        for each in near[order[votes[order] >= 0]].tolist():
-            other = self._identities.name_of(self._addresses[each])
-            if other not in found and self._may_have_pieces(other):
-                found.add(other)
-                yield other
+    def _forwarding_alike(self, columns: list[int]) -> list[int]:
+        """Addresses of identities that lead to several of its next ones, the busiest first."""
+        steps, name_of = self._steps, self._identities.name_of
+        onward = list({far: None for near in columns for far in steps.after[near]})[:COMPARED_STEPS]
+        shared: Counter[Address] = Counter()
+        members: dict[Address, int] = {}
+        for far in onward:
+            members |= (before := {name_of(self._addresses[n]): n for n in steps.before[far]})
+            shared.update(before.keys())
+        least = min(len(onward) / 2, SHARED_STEPS)
+        alike = [members[other] for other, count in shared.items() if count >= least]
+        return sorted(alike, key=self._counts[2].item, reverse=True)
 
-    def _is_whole(self, identity: Address, columns: list[int], is_alone: bool) -> bool:
-        """Any two that most vantages have seen have a vantage in common, and so were compared."""
-        if self._asked(columns) < LINKED_REPLIES:
-            return False
-        if self._identities.has_aliases(identity):
-            return True
-        is_widely_seen = bool((self._positions.of(columns) > 0).mean() > 0.5)
-        return is_alone and is_widely_seen and self._identities.leads_on(identity)
+    def _lying_alike(self, column: int, position: Position) -> list[int]:
+        """The surest first, and of those the busiest. Small ones will find this one themselves."""
+        weights, near = self._counts[2], self._positions.near(position)
+        near = near[weights[near] >= min(weights[column] / 2, LINKED_REPLIES)]
+        votes = self._positions.votes(position, near)
+        order = np.lexsort((-weights[near], -np.minimum(votes, self._sure)))
+        columns: list[int] = near[order[votes[order] >= 0]].tolist()
+        return columns
+
+    def _others(self, identity: Address, columns: list[int]) -> Iterator[Address]:
+        """The first few of their identities that may have further pieces."""
+        identities, found = self._identities, {identity}
+        for other in (identities.name_of(self._addresses[each]) for each in columns):
+            if other not in found and is_identity(other) and not identities.is_listed(other):
+                yield other
+                found.add(other)
+                if len(found) > CANDIDATES:
+                    return
 
     def _is_explored(self, identity: Address) -> bool:
-        least = LINKED_REPLIES if self._identities.leads_on(identity) else EXPLORED_REPLIES
-        return self._asked(self._columns_of(identity)) >= least
-
-    def _may_have_pieces(self, identity: Address) -> bool:
-        return is_identity(identity) and not self._identities.is_listed(identity)
+        identities, weight = self._identities, self._weight(identity)
+        if LINKED_REPLIES <= weight < EXPLORED_REPLIES:
+            return identities.leads_on(identity) or identities.has_aliases(identity)
+        return weight >= EXPLORED_REPLIES
 
     def _columns_of(self, identity: Address) -> list[int]:
         members = self._identities.members(identity)
         return [self._columns[each] for each in members if each in self._columns]
 
-    def _asked(self, columns: list[int]) -> int:
-        earlier = sum([self._remembered.get(self._addresses[each], 0) for each in columns])
-        return int(self._counts[0, columns].sum()) + earlier
+    def _weight(self, identity: Address) -> int:
+        return max(map(self._counts[2].item, self._columns_of(identity)), default=0)

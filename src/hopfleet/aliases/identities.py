@@ -12,16 +12,15 @@ from collections.abc import Iterable, Mapping
 
 from hopfleet.aliases.graph import SILENT_LAN, Graph, Mark, Node
 from hopfleet.aliases.groups import Group, Groups, Kin
-from hopfleet.aliases.signals import contradict
+from hopfleet.aliases.signals import contradict, differ
 from hopfleet.core.addresses import BLOCK_BYTES, Address, is_identity
+from hopfleet.core.findings import Signals
 from hopfleet.core.job import Router
 
 WORK_PER_CALL = 400_000  # in the units of `Groups.work`: some 60 ms
 REVIEW_GROWTH = 1.3
 FEW_MARKS = 4  # up to which an address may bring its group new marks without being doubted
 FEW_BEARERS = 4  # a mark's other bearers vote again only while it is this rare
-
-ALIKE_SHARE = 0.25  # of a piece's next addresses, that follow the rest of its router too
 
 # Votes between two addresses.
 TERMINAL = 1.5
@@ -177,22 +176,15 @@ class Identities:
         one, other = self._group(a), self._group(b)
         beside = (each for node in one.nodes() for each in self._graph.beside(node))
         is_linked = any(self._groups.of[each] is other for each in beside)
-        return is_linked or contradict(one.signals, other.signals)
+        if is_linked or not (one.signals and other.signals):
+            return is_linked
+        # A router may have a counter for each line card, but it has only one common source.
+        is_claimed = not one.signals & Signals.COUNTER and any(map(self.has_aliases, (a, b)))
+        return is_claimed or differ(one.signals, other.signals)
 
     def are_close(self, a: Address, b: Address) -> bool:
         """Whether the two identities, or their neighbours, have an address block in common."""
         return not self._blocks(a).isdisjoint(self._blocks(b))
-
-    def forwarding_alike(self, address: Address) -> list[Address]:
-        """The identities that lead to many of its next addresses, as a router's ingresses do."""
-        graph, group = self._graph, self._group(address)
-        onward = {far for node in group.nodes() for far in graph.after(node)}
-        shared: Counter[Node] = Counter()
-        for far in onward:
-            if graph.is_stand_in(far) or not graph.subnet[far].may_be_lan:
-                shared.update({self._representative[near] for near in graph.before(far)})
-        alike = (node for node, n in shared.most_common() if n > ALIKE_SHARE * len(onward))
-        return [graph.addresses[node] for node in alike if self._groups.of[node] is not group]
 
     def may_be_egresses(self, address: Address) -> bool:
         nodes = self._group(address).nodes()

@@ -1,16 +1,21 @@
 """Where each address lies, as its replies show: their hop limit and least round trip to each
 vantage. A router's interfaces all lie in one place, whatever they are numbered from."""
 
-from collections.abc import Sequence
-from typing import TypeAlias
+from collections.abc import Callable, Sequence
+from typing import NamedTuple, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
+
+from hopfleet.core.bookings import ECHOED
 
 # A place is one number: the reply's hop limit in the high byte, and its speed in the low one. So
 # the highest is the shortest way, which leaves out loops and queues. 0 is for none.
 Places: TypeAlias = NDArray[np.uint16]
 Columns: TypeAlias = NDArray[np.intp]  # addresses, by number
+
+LANDMARKS = 3  # vantages that send an Echo Request to every address
+COMPARED, SEARCHED = 16, 3  # of the vantages that have seen an identity
 
 # Round trips agree within 10 ms and 5%.
 SCALE_S, STEPS, NEAR = 0.2, 100, 5
@@ -34,30 +39,84 @@ def are_as_far(a: Places, b: Places) -> NDArray[np.bool_]:
     return agree(a & SPEED, b & SPEED) & (a > 0)
 
 
+class Position(NamedTuple):
+    rows: Columns  # a sample of those that have a place
+    places: Places
+    seen_by: float  # this part of the vantages
+    is_echoed: bool  # to every landmark
+
+    @property
+    def is_comparable(self) -> bool:
+        """Any two such positions have rows in common."""
+        return self.is_echoed or self.seen_by > 0.5
+
+
 class Positions:
-    """A row for each vantage, and a column for each address."""
+    """A row for each landmark's Echoes and each vantage's errors, and a column for each address."""
 
     def __init__(self, vantages: int) -> None:
-        self._table: Places = np.zeros((vantages, 1), np.uint16)
-        self._most = MOST_PLACES // max(vantages, 1)
+        self._table: Places = np.zeros((LANDMARKS + max(vantages, 1), 1), np.uint16)
+        self._most = MOST_PLACES // len(self._table)
 
-    def record(self, columns: Columns, vantages: NDArray[np.int16], seen: Places) -> None:
-        """The last column stays empty, and stands for all beyond it."""
-        kept, width = columns < self._most, self._table.shape[1]
-        if (needed := int(columns[kept].max(initial=0)) + 2) > width:
+    def record(self, columns: Columns, answers: NDArray[np.void]) -> list[int]:
+        """Take replies, and return the addresses that have just answered their last landmark.
+
+        The last column stays empty, and stands for all beyond it.
+        """
+        columns, answers = columns[kept := columns < self._most], answers[kept]
+        if (needed := int(columns.max(initial=0)) + 2) > (width := self._table.shape[1]):
             self._table = np.pad(self._table, ((0, 0), (0, needed + needed // 4 - width)))
-        np.maximum.at(self._table, (vantages[kept], columns[kept]), seen[kept])
+        is_echo = answers["id"] == ECHOED
+        seen = places(answers["reply_hop_limit"], 2 * answers["delay_s"])
+        np.maximum.at(self._table, (answers["vantage"] + LANDMARKS * ~is_echo, columns), seen)
+        echoed = columns[is_echo]
+        located: list[int] = echoed[self._table[:LANDMARKS, echoed].all(axis=0)].tolist()
+        return located
 
-    def of(self, columns: Sequence[int]) -> Places:
-        """The position of a router with these addresses."""
-        position: Places = self._table.take(columns, axis=1, mode="clip").max(axis=1)
-        return position
+    def of(self, columns: Sequence[int]) -> Position:
+        """An identity's. It may hold a stranger, so the first address with a place decides."""
+        seen = self._table.take(columns[:COMPARED], axis=1, mode="clip")
+        rows = np.flatnonzero(seen.any(axis=1))
+        echoes = int(rows.searchsorted(LANDMARKS))
+        seen_by = (len(rows) - echoes) / (len(seen) - LANDMARKS)
+        rows = np.concatenate([rows[:echoes], rows[echoes :: len(rows) // COMPARED + 1]])
+        first = (seen[rows] > 0).argmax(axis=1)
+        return Position(rows, seen[rows, first][:, None], seen_by, echoes == LANDMARKS)
 
-    def seen_from(self, vantages: Columns, columns: Columns | Sequence[int]) -> Places:
-        within = np.minimum(np.asarray(columns, np.intp), self._table.shape[1] - 1)
-        seen: Places = self._table[vantages[:, None], within]
-        return seen
+    def near(self, position: Position) -> Columns:
+        """The addresses that most landmarks see there, or else one of a few vantages."""
+        rows, seen, _, is_echoed = position
+        few = slice(LANDMARKS) if is_echoed else slice(None, None, len(rows) // (SEARCHED + 1) + 1)
+        agreed = agree(self._table[rows[few]], seen[few]).view(np.uint8)
+        return np.flatnonzero(agreed.sum(axis=0, dtype=np.uint8) > is_echoed * LANDMARKS // 2)
 
-    def at(self, vantages: Columns, seen: Places) -> Columns:
-        """The addresses that any of the vantages sees in its place."""
-        return np.flatnonzero(agree(self._table[vantages], seen[:, None]).any(axis=0))
+    def votes(self, position: Position, columns: Columns) -> NDArray[np.int64]:
+        """For each address, the rows that see it there, less those that see it elsewhere."""
+        seen = self._table[position.rows[:, None], columns]
+        each = 2 * agree(seen, position.places) - (seen > 0)
+        is_echoed_alike = each[: LANDMARKS * position.is_echoed].sum(axis=0) == LANDMARKS
+        votes: NDArray[np.int64] = each.sum(axis=0)
+        votes[is_echoed_alike & (votes < 0)] = 0
+        return votes
+
+    def echo_apart(self, position: Position, columns: list[int]) -> bool:
+        """Whether most landmarks' round trips differ. Replies may take different ways back."""
+        echoes = int(position.rows.searchsorted(LANDMARKS))
+        own = position._replace(rows=position.rows[:echoes], places=position.places[:echoes])
+        agreed, common = self.compare(own, columns, are_as_far)
+        return 2 * agreed < common
+
+    def compare(
+        self,
+        position: Position,
+        columns: list[int],
+        by: Callable[[Places, Places], NDArray[np.bool_]] = agree,
+    ) -> tuple[int, int]:
+        """How many rows see one of the addresses there, and how many see any at all. Errors come
+        back by ways that may depend on the way there, so Echoes that all agree decide."""
+        within = [column for column in columns if column < self._table.shape[1]]
+        seen = self._table[position.rows[:, None], within or [-1]]
+        agreed = np.asarray(by(seen, position.places).any(axis=1))
+        if position.is_echoed and agreed[:LANDMARKS].all():
+            return LANDMARKS, LANDMARKS
+        return int(np.count_nonzero(agreed)), int(np.count_nonzero(seen.any(axis=1)))

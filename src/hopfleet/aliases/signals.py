@@ -11,3 +11,9 @@ def contradict(a: int, b: int) -> bool:
     """
     counter, random = Signals.COUNTER.value, Signals.RANDOM_IDS.value
     return {a & (counter | random), b & (counter | random)} == {counter, random}
+
+
+def differ(a: int, b: int) -> bool:
+    """Whether one gives a kind of signal that the other does not."""
+    sources = (Signals.COMMON_SOURCE | Signals.OWN_SOURCE).value
+    return a & ~sources != b & ~sources or bool(a & sources) != bool(b & sources)

@@ -25,7 +25,7 @@ enum {
 };
 enum { MOST_SENT = 1 << 18, MOST_SILENT = 1 << 15, MOST_LOGGED = 1 << 21 };
 enum { LIVE = 1, ALIAS = 2, ECHO = 8 };
-enum { COPY = -2 };
+enum { COPY = -2, ECHOED = -3 };
 
 typedef struct {
     double start, end;
@@ -57,9 +57,10 @@ typedef struct {
 typedef struct {
     Timeline line;
     double slot_s, allowance_s, theta, growth, copies;
-    char limited, frail, is_placed, is_shadow; /* of a router, like all that follows */
+    char limited, frail, is_placed, is_shadow, is_unsettled; /* of a router, like all that follows */
     unsigned char nearest;                     /* the lowest hop limit that has expired there */
     PyObject *family, *block;
+    Interface *head;
     Interface *face;
     unsigned long long bits; /* see `bloom` */
     double replies, queued, review_replies, review_load, reserve;

@@ -217,10 +217,8 @@ static void pay_for(const Clerk *clerk, Account *router, const Claim *claim, dou
 }
 
 /* `claim` is NULL if it has been forgotten. */
-static int hear(Clerk *clerk, Interface *responder, const Claim *claim, Entries *entries,
-                const Answer *answer, double now) {
+static int hear(Clerk *clerk, Interface *responder, const Claim *claim, const Answer *answer) {
     Account *router = responder->router;
-    pay_for(clerk, router, claim, entry_of(entries, router)->chance, now);
     if (router->is_shadow) return 0;
     clerk->tightness = larger(clerk->tightness, router->tightness);
     if (router->frail) clerk->frail_slot_s = larger(clerk->frail_slot_s, router->slot_s);
@@ -248,6 +246,14 @@ static void count_at_hop(Clerk *clerk, const Claim *claim, const Account *router
         hop->doubts /= 2, hop->surprises /= 2;
 }
 
+/* Unforeseen replies from many pieces are no sign that a stream is spread over many routers. */
+static Account *as_sampled(Account *router, const Outlook *o) {
+    if (!router->head || router->limited) return router;
+    for (int i = 0; i < o->named; i++)
+        if (o->footprint[i].interface->router == router) return router;
+    return router->head->router;
+}
+
 static void settle(Clerk *clerk, Client *client, const Answer *answer, const Answer *end,
                    double now) {
     static const Outlook forgotten = {.doubt = 1};
@@ -258,6 +264,7 @@ static void settle(Clerk *clerk, Client *client, const Answer *answer, const Ans
         for (int depth = -2; depth < DEPTHS; depth++)
             if (DEPTHS - depth < end - answer)
                 fetch_answer(clerk, client, answer + DEPTHS - depth, depth);
+        if (answer->id == ECHOED) continue;
         if (answer->is_answered && !(interface = interface_at(clerk, answer->responder))) return;
         if (interface && answer->id == COPY) {
             hear_copy(interface->router, now);
@@ -266,9 +273,11 @@ static void settle(Clerk *clerk, Client *client, const Answer *answer, const Ans
         }
         Claim *claim = take_kept(client->sent, MOST_SENT, answer->id);
         if (!claim) claim = take_kept(client->silent, MOST_SILENT, answer->id);
-        Account *router = interface ? interface->router : NULL;
-        learn(claim ? &claim->outlook : &forgotten, router, &entries, now);
-        int failed = interface && hear(clerk, interface, claim, &entries, answer, now);
+        const Outlook *outlook = claim ? &claim->outlook : &forgotten;
+        Account *router = interface ? as_sampled(interface->router, outlook) : NULL;
+        learn(outlook, router, &entries, now);
+        if (router) pay_for(clerk, router, claim, entry_of(&entries, router)->chance, now);
+        int failed = interface && hear(clerk, interface, claim, answer);
         if (claim) count_at_hop(clerk, claim, router);
         if (claim && interface && interface->router->is_shadow)
             keep(&client->silent, MOST_SILENT, claim);
@@ -329,6 +338,7 @@ static void timeline_free(Timeline *a) {
 
 static void account_free(Account *a) {
     Py_XDECREF(a->family);
+    Py_XDECREF(a->head);
     Py_XDECREF(a->block);
     Py_XDECREF(a->face);
     timeline_free(&a->line);
@@ -394,7 +404,8 @@ TYPE(Account, account_free, account_methods, NUMBER(Timeline, opens_at), NUMBER(
      NUMBER(Account, tightness), NUMBER(Account, reserve), NUMBER(Account, replies),
      NUMBER(Account, queued), NUMBER(Account, review_replies), NUMBER(Account, review_load),
      OBJECT(Account, face), OBJECT(Account, family), OBJECT(Account, block), FLAG(Account, limited),
-     FLAG(Account, frail), FLAG(Account, is_placed), FLAG(Account, is_shadow));
+     FLAG(Account, frail), OBJECT(Account, head),
+     FLAG(Account, is_unsettled), FLAG(Account, is_placed), FLAG(Account, is_shadow));
 TYPE(Stream, timeline_free, NULL, {"waiting", T_INT, offsetof(Timeline, waiting), READONLY},
      {"level", T_UBYTE, offsetof(Stream, level), READONLY});
 TYPE(Interface, interface_free, NULL, OBJECT(Interface, address), OBJECT(Interface, router),

@@ -36,6 +36,8 @@ class Account:
     review_load: float  # likewise, for the sum of those two
     family: Account  # shared with all that may be the same router. Delete it for none.
     block: Account  # shared with the other newcomers of its address block. Likewise.
+    head: Interface  # of that family or block, where its unforeseen replies count. Likewise.
+    is_unsettled: bool  # it may be a piece that nothing ties, and so pays at `Clerk.hops`
     frail: bool  # it has no room for surprises, so streams name it from its first reply on
     is_placed: bool  # the inventory says where it lies, and it has not answered elsewhere
     limited: bool  # it has `Clerk.gates`, and its answers go to `Clerk.watched`
@@ -64,7 +66,7 @@ class Clerk:
     """Set every attribute before the first call. The tables make what they are missing."""
 
     interfaces: dict[Address, Interface]  # none may ever leave it
-    hops: list[Account]  # by hop limit; charged for routers that are unknown or on an allowance
+    hops: list[Account]  # by hop limit; charged for routers that are unknown or unsettled
     answering: float  # interfaces
     # Further accounts to charge beside a router, by a claim's vantage and flags.
     gates: Callable[[Any, int, int], list[Account]]

@@ -23,10 +23,11 @@ static int add_gates(Clerk *clerk, const Claim *claim, const Entry *entry, int f
     return 0;
 }
 
-static void add_shared(Entries *entries, PyObject *account, double chance) {
+static void add_shared(Entries *entries, PyObject *account, double chance, int tier) {
     if (!account || !chance) return;
     Entry *entry = entry_of(entries, (Account *)account);
     entry->chance = smaller(entry->chance + chance, 1);
+    if (tier < entry->tier) entry->tier = tier;
 }
 
 /* Whether a stream's chance of a frail router is only that of other hops or vantages. */
@@ -76,15 +77,17 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
     for (int i = 0, routers = entries->count; i < routers; i++) {
         Entry *entry = &entries->at[i];
         Account *router = entry->account;
-        if (router->allowance_s) unproven += entry->chance;
+        if (router->is_unsettled) unproven += entry->chance;
         if (is_elsewhere(claim, entry) && !(entry->chance = entry->named)) continue;
         int flags = i ? claim->flags & ~(ALIAS | ECHO) : claim->flags; /* the target's is first */
         if ((router->limited || flags & (ALIAS | ECHO)) &&
             add_gates(clerk, claim, entry, flags, entries))
             return -1;
         if (flags & ALIAS && flags & ECHO) entry->chance = 0; /* it draws no error there */
-        add_shared(entries, router->family, entry->chance);
-        add_shared(entries, router->block, entry->chance);
+        /* A young piece goes first, as a few replies may show that it need not wait there. */
+        int is_young = router->allowance_s > router->slot_s && entry->chance > PROBABLE;
+        add_shared(entries, router->family, entry->chance, is_young ? 1 : 2);
+        add_shared(entries, router->block, entry->chance, 2);
     }
     if (o->joined) {
         Account *hop = (Account *)PyList_GET_ITEM(clerk->hops, claim->hop_limit);

@@ -27,6 +27,7 @@ typedef struct {
     short vantage;
     char is_answered, is_refused;
     unsigned char reply_hop_limit;
+    unsigned flow_hop;
 } Answer; /* as `core.bookings.ANSWER` */
 
 static size_t size_of(const Wish *wish) {
@@ -95,9 +96,9 @@ static PyObject *pack_answers(PyObject *module, PyObject *args) {
         return NULL;
     for (Py_ssize_t i = 0; packed && i < PyList_GET_SIZE(answers); i++) {
         Answer *answer = memset((Answer *)PyBytes_AS_STRING(packed) + i, 0, sizeof *answer);
-        if (!PyArg_ParseTuple(PyList_GET_ITEM(answers, i), "LOhb|fb", &answer->id, &responder,
+        if (!PyArg_ParseTuple(PyList_GET_ITEM(answers, i), "LOhb|fbI", &answer->id, &responder,
                               &answer->vantage, &answer->is_refused, &answer->delay_s,
-                              &answer->reply_hop_limit) ||
+                              &answer->reply_hop_limit, &answer->flow_hop) ||
             ((answer->is_answered = responder != Py_None) &&
              read_address(responder, &answer->responder)))
             Py_CLEAR(packed);

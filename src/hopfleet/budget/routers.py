@@ -5,10 +5,10 @@ known, an identity is a *newcomer*, and may be a piece of any router.
 """
 
 import math
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Callable, Hashable, Iterable, Mapping
 
-from hopfleet.aliases.hosts import EXPLORED_REPLIES, LOCATED_REPLIES
+from hopfleet.aliases.hosts import LOCATED_REPLIES, Standing
 from hopfleet.budget._calendar import Account, Interface
 from hopfleet.budget.limits import Limits
 from hopfleet.budget.pace import BESIDE_PART, Pace, pace, usual_pace
@@ -19,9 +19,10 @@ from hopfleet.core.job import Budget, Job
 
 # A block's newcomers get what fits beside a router's own slots, for every so many addresses there.
 BLOCK_ADDRESSES = 400
-# Pieces that different vantages see are tied only as they are explored. Until then an identity's
-# rate grows from this part with its replies, so that all pieces' rates add up to about the whole's.
-FIRST_PART = 0.24
+# Pieces that no vantage sees together may stay untied. So of its share an identity gets the part of
+# the vantages that see it, and such pieces' parts add up to one. On top comes a little to start on,
+# which grows with its replies, since those tie pieces.
+FIRST_PART, PART_PER_REPLY = 0.1, 1 / 700
 
 # Probes start at what fits beside the tightest router that has answered. But a round must end.
 MOST_TIGHTNESS = 5.0
@@ -39,7 +40,7 @@ WARY_PART, PUSHED_REPLIES, WARY_STEP = 0.2, 250, 20
 class Router(Account):
     __slots__ = (
         *("addresses", "gates", "hosted", "hosted_by", "identity", "pushed", "reviewed"),
-        *("is_located", "is_whole", "known_since", "limits", "name", "pace", "remembered"),
+        *("is_located", "standing", "known_since", "limits", "name", "pace", "remembered"),
     )
 
     def __init__(self, identity: Address, usual: Pace, now: float) -> None:
@@ -48,7 +49,7 @@ class Router(Account):
         self.name: str | None = None  # in the inventory, which lists all its interfaces
         self.pace, self.reserve, self.room = usual, usual.reserve, usual.room
         self.known_since = now
-        self.is_located = self.is_whole = False
+        self.is_located, self.standing = False, Standing()
         self.remembered = 0  # the last round's replies
         self.pushed = self.reviewed = 0.0  # its replies while probes waited, and at its last review
         self.hosted: tuple[Router, ...] = ()  # that may be pieces of it
@@ -76,7 +77,7 @@ class Routers(dict[Address, Interface]):
         self.hottest_s = 0.0
         self.is_wary = False
         self._hottest: Router | None = None
-        self._blocks: defaultdict[bytes, Account] = defaultdict(Account)
+        self._blocks: dict[bytes, Interface] = {}
         self._block_sizes: Counter[bytes] = Counter()
         self._hosts: dict[Address, Address | None] = {}
         self.moved: dict[Address, Address] = {}  # for the shards: interfaces' new identities
@@ -100,9 +101,14 @@ class Routers(dict[Address, Interface]):
         return interface
 
     def _new_shadow(self, address: Address) -> Interface:
-        interface = self._shadows[address] = Interface()
-        router = interface.router = Router(address, self.usual, self.now)
-        interface.address, router.face, router.is_shadow = address, interface, True
+        interface = self._shadows[address] = self._stand_in(address)
+        interface.router.is_shadow = True
+        return interface
+
+    def _stand_in(self, name: bytes) -> Interface:
+        interface = Interface()
+        router = interface.router = Router(name, self.usual, self.now)
+        interface.address, router.face = name, interface
         self.set_pace(router, self.usual)
         return interface
 
@@ -170,13 +176,15 @@ class Routers(dict[Address, Interface]):
         self._hosts |= hosts
         self._regroup(pieces)
 
-    def admit(self, located: Mapping[Address, bool]) -> None:
-        """Identities whose places and hosts are known, and whether each is proved whole."""
-        for identity, is_whole in located.items():
+    def admit(self, standings: Mapping[Address, Standing]) -> None:
+        for identity, standing in standings.items():
             router = self[identity].router
-            if not router.is_located or router.is_whole != is_whole:
-                router.is_located, router.is_whole = True, is_whole
-                self._regroup([router])
+            router.standing = standing
+            if standing.is_located and not router.is_located:
+                router.is_located = True
+                for piece in router, *router.hosted:
+                    self._share_accounts(piece)
+            self._allow(router)
 
     def remember(self, replies: Mapping[Address, int]) -> None:
         """What the last round has explored starts at its full rate."""
@@ -211,9 +219,7 @@ class Routers(dict[Address, Interface]):
         full = router.pace if router.rate == router.pace.budget.rate else self.learned(router.rate)
         if load or router.hosted:
             self._heat(router.whole)
-        explored = min((router.replies + router.remembered) / EXPLORED_REPLIES, 1)
-        part = FIRST_PART + (1 - FIRST_PART) * explored
-        router.allowance_s = 0.0 if router.name or router.is_whole else self.usual.slot_s / part
+        self._allow(router)
         learned = router.limits.rates.values() if router.limits else ()
         router.limited = bool(learned)
         router.frail = bool(router.name) and full.room < LEAST_ROOM and not router.is_placed
@@ -223,6 +229,13 @@ class Routers(dict[Address, Interface]):
         self.set_pace(router, full)
         if self.is_wary and not (router.name or full is not router.pace):
             router.slot_s /= min(WARY_PART + router.pushed / PUSHED_REPLIES, 1)
+
+    def _allow(self, router: Router) -> None:
+        earned = PART_PER_REPLY * (router.replies + router.remembered)
+        part = min(FIRST_PART + router.standing.seen_by + earned, 1)
+        is_whole = router.name or router.standing.is_whole
+        router.allowance_s = 0.0 if is_whole else self.usual.slot_s / part
+        router.is_unsettled = not (router.name or router.standing.is_settled)
 
     def learned(self, rate: float) -> Pace:
         burst = LEARNED_BURST + int(rate * LEARNED_BURST_S)
@@ -303,13 +316,17 @@ class Routers(dict[Address, Interface]):
         if whole.hosted and not hasattr(whole, "family"):
             whole.family = Account()
             whole.family.owe(whole.owed_s(self.now), self.now)
-        if whole.hosted:
-            router.family = whole.family
-        elif hasattr(router, "family"):
-            del router.family
+        if router.hosted:
+            self.set_pace(router.family, self.usual)
+        for name in "family", "block", "head":
+            if hasattr(router, name) and not (name == "family" and router.hosted):
+                delattr(router, name)
+        if router is not whole:
+            router.family, router.head = whole.family, whole.face
         if not (router.name or router.is_located or whole.is_located):
-            router.block = self._blocks[block := router.identity[:BLOCK_BYTES]]
+            block = router.identity[:BLOCK_BYTES]
+            if block not in self._blocks:
+                self._blocks[block] = self._stand_in(block)
+            router.head, router.block = self._blocks[block], self._blocks[block].router
             shares = BESIDE_PART * max(self._block_sizes[block] / BLOCK_ADDRESSES, 1)
             router.block.slot_s = self.usual.slot_s / shares
-        elif hasattr(router, "block"):
-            del router.block

@@ -18,6 +18,7 @@ SEEKING = 16  # it looks for its prefix's last hop
 DEAR = 32  # it may be refused by a router with a limit for Unreachables
 
 NO_CLAIM, COPY = -1, -2  # the ids of an answer whose claim is forgotten, and of a further reply
+ECHOED = -3  # and of an Echo Reply, which costs nothing. Its vantage is a landmark's number.
 
 TRACE_TIMEOUT_S = 60.0  # after which a live trace asks no further hop
 # A router that cannot reach a neighbour says so after 3 s (RFC 4861). Until then, silence does not
@@ -33,12 +34,12 @@ Chances: TypeAlias = tuple[tuple[Address | None, float], ...]
 # the time that it takes to tell its agent, and its delay to the router
 Claim: TypeAlias = tuple[int, int, int, int, float, float, float, Streams, Chances]
 # a claim's id, who spent an error on its probe, its vantage, whether that was an Unreachable,
-# half its round trip, and the hop limit with which a Time Exceeded came back
-Answer: TypeAlias = tuple[int, Address | None, int, bool, float, int]
+# half its round trip, and of a Time Exceeded its own hop limit and a hash of its flow plus its hop
+Answer: TypeAlias = tuple[int, Address | None, int, bool, float, int, int]
 ANSWER = np.dtype(  # the same, packed
     [
         *[("id", "i8"), ("responder", "V16"), ("delay_s", "f4"), ("vantage", "i2")],
-        *[("is_answered", "?"), ("is_refused", "?"), ("reply_hop_limit", "u1")],
+        *[("is_answered", "?"), ("is_refused", "?"), ("reply_hop_limit", "u1"), ("flow_hop", "u4")],
     ],
     align=True,
 )

@@ -1,24 +1,32 @@
 """Runs the round's one alias resolver on a shard's prober."""
 
+from collections import deque
 from collections.abc import Iterable
 from random import Random
 
+from hopfleet.aliases.positions import LANDMARKS
 from hopfleet.aliases.resolver import Resolver
-from hopfleet.core.addresses import BLOCK_BYTES, Address
+from hopfleet.core.addresses import BLOCK_BYTES, Address, is_identity
+from hopfleet.core.bookings import ECHOED
 from hopfleet.core.findings import Purpose
-from hopfleet.core.probes import Method, Result
+from hopfleet.core.job import Job
+from hopfleet.core.probes import MAX_HOP_LIMIT, Method, Outcome, Result
 from hopfleet.planner.probing import Flow, Row
 from hopfleet.shard.dispatcher import Dispatcher
 from hopfleet.shard.reports import Advice
 
 SPREAD_S = 1.0  # the interfaces of a bundle of links come to light together, and share a budget
 ANSWERING = 0.2  # of the routers send a Port Unreachable
+MOST_ECHOES, ECHO_RANK = 4096, -32  # from landmarks: at once, and ahead of all other alias probes
 
 
 class Aliasing:
-    def __init__(self, prober: Dispatcher, random: Random, saved: Iterable[Row]) -> None:
+    def __init__(self, prober: Dispatcher, job: Job, random: Random, saved: Iterable[Row]) -> None:
         self.stopped = False
-        self._prober, self._random = prober, random
+        self._prober, self._vantages, self._random = prober, len(job.vantages), random
+        self._listed = {address for router in job.inventory for address in router.addresses}
+        self._unlocated: deque[tuple[Address, int]] = deque()  # and a landmark
+        self._locating = 0
         self._seen_by: dict[Address, int] = {}
         self._resolver = Resolver(prober.tasks, self, self._emit)
         for row in saved:
@@ -30,9 +38,15 @@ class Aliasing:
 
     @property
     def idle(self) -> bool:
-        return self.stopped or self._resolver.idle
+        return self.stopped or (self._resolver.idle and not self._locating)
 
     def follow(self, advice: Advice) -> None:
+        for address, _ in advice.sightings:
+            if is_identity(address) and address not in self._listed:
+                self._unlocated += [(address, landmark) for landmark in range(LANDMARKS)]
+        for _ in range(min(len(self._unlocated), MOST_ECHOES - self._locating)):
+            self._locating += 1
+            self._prober.tasks.spawn(self._locate())
         self._seen_by.update(advice.sightings)
         for address in *(address for address, _ in advice.sightings), *advice.heat:
             if address in self._seen_by:
@@ -51,15 +65,30 @@ class Aliasing:
         self, method: Method, address: Address, vantage: int, hop_limit: int
     ) -> Result | None:
         """The hottest go first, and ahead of the plan's probes: aliases make those safe."""
-        prober, is_error = self._prober, method is Method.UDP
-        if is_error:
-            await prober.sleep(self._random.random() * SPREAD_S)
+        if method is Method.UDP:
+            await self._prober.sleep(self._random.random() * SPREAD_S)
         rank = -round(10 * self._load_s(address)).bit_length() - 1
+        return await self._probe(method, address, vantage, hop_limit, rank)
+
+    async def _probe(
+        self, method: Method, address: Address, vantage: int, hop_limit: int, rank: int
+    ) -> Result | None:
         flow = Flow(vantage, method, address, 0, purpose=Purpose.ALIAS, rank=rank)
         # A router on the way may reject it, and then does so for a whole network.
-        footprint = [(address, ANSWERING)] * is_error
+        footprint = [(address, ANSWERING)] * (method is Method.UDP)
         like = "alias", method, hop_limit, address[:BLOCK_BYTES]
-        return await prober.probe(flow, hop_limit, footprint, like)
+        return await self._prober.probe(flow, hop_limit, footprint, like)
+
+    async def _locate(self) -> None:
+        """A hub's ingresses are each seen by other vantages. Echoes give them some in common."""
+        while self._unlocated and not self.stopped:
+            address, landmark = self._unlocated.popleft()
+            vantage = landmark * self._vantages // LANDMARKS
+            echo = await self._probe(Method.ICMP, address, vantage, MAX_HOP_LIMIT, ECHO_RANK)
+            if echo and echo.outcome is Outcome.REACHED:
+                back = echo.rtt_ms / 2000, echo.reply_hop_limit, 0
+                self._prober.booker.answers.append((ECHOED, address, landmark, False, *back))
+        self._locating -= 1
 
     def _load_s(self, address: Address) -> float:
         gauges = self._prober.gauges

@@ -7,7 +7,7 @@ from typing import NamedTuple, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
-from hopfleet.aliases.hosts import Hosts
+from hopfleet.aliases.hosts import Hosts, Standing
 from hopfleet.aliases.identities import Identities
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import ANSWER, SHADOW
@@ -36,7 +36,7 @@ class Evidence(NamedTuple):
 class Verdict(NamedTuple):
     identities: dict[Address, Address]  # changes, like the hosts
     hosts: dict[Address, Address | None]
-    located: dict[Address, bool]  # identities that are no newcomers, and whether each is whole
+    standings: dict[Address, Standing]
     is_current: bool  # it has caught up with earlier keepers
 
 
@@ -64,10 +64,11 @@ class Identifier:
         identities, effort = self._identities, evidence.effort
         for item in evidence.news:
             _weigh(identities, item.table, read_rows(item.rows))
-        self._hosts.hear(_from_routers(evidence.answers))
+        if evidence.answers:
+            self._hosts.hear(_from_routers(evidence.answers))
         if self._is_current:
             self._hosts.revisit((moved := identities.resolve(effort)).values())
-            return Verdict(moved, *self._hosts.locate(effort), True)
+            return Verdict(moved, *self._hosts.look(effort), True)
         if evidence.is_whole:
             identities.resolve(effort)
             if identities.settled:

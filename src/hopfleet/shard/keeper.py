@@ -131,7 +131,7 @@ class Keeper:
         routers.now, self.busy = now, not verdict.is_current
         routers.identify(verdict.identities)
         routers.host(verdict.hosts)
-        routers.admit(verdict.located)
+        routers.admit(verdict.standings)
         self._hosts += [(piece, host or piece) for piece, host in verdict.hosts.items()]
 
     def identities(self, now: float) -> list[RouterLoad]:

@@ -105,7 +105,7 @@ class Shard:
         # Between rounds there are no targets, and nothing that it found would be saved.
         resolves = index == job.settings.shards - 1 and len(job.targets)
         aliases = to_rows(tables["aliases"])
-        self._aliasing = Aliasing(prober, random, aliases) if resolves else None
+        self._aliasing = Aliasing(prober, job, random, aliases) if resolves else None
         self._tracing = prober.tasks.spawn(self._run())
         self._lingering = prober.tasks.spawn(self._linger())
 

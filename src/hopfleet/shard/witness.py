@@ -102,11 +102,11 @@ class Witness:
         if request and router:
             self._tell(request, router, refused, result.rtt_ms)
         elif router:
-            self._booker.answers.append((NO_CLAIM, router, vantage, refused, 0.0, 0))
+            self._booker.answers.append((NO_CLAIM, router, vantage, refused, 0.0, 0, 0))
 
     def take_copy(self, vantage: int, result: Result) -> None:
         if router := spender(result, self._outlook.is_router(result.target)):
-            self._booker.answers.append((COPY, router, vantage, False, 0.0, 0))
+            self._booker.answers.append((COPY, router, vantage, False, 0.0, 0, 0))
 
     def _take_last_hop(self, flow: Flow, router: Address) -> None:
         identity = self._gauges.identities.get(router, router)
@@ -155,15 +155,10 @@ class Witness:
         reply_hop_limit: int = 0,
     ) -> None:
         self._outlook.count(request, router, refused)
-        answer = (
-            request.claim,
-            router,
-            request.flow.vantage,
-            refused,
-            rtt_ms / 2000,
-            reply_hop_limit,
-        )
-        self._booker.answers.append(answer)
+        flow = request.flow
+        flow_hop = hash((flow.vantage, flow.prefix, flow.key)) + request.hop_limit
+        back = rtt_ms / 2000, reply_hop_limit, flow_hop
+        self._booker.answers.append((request.claim, router, flow.vantage, refused, *back))
 
 
 def _may_show_router(request: Request) -> bool:
