@@ -21,6 +21,7 @@ import numpy as np
 from bench.synthetic import Synthetic
 from hopfleet.maps.build import build
 from hopfleet.maps.explain import detailed_route
+from hopfleet.maps.overview import overview
 from hopfleet.maps.reader import Map
 
 SIZES = {
@@ -77,13 +78,18 @@ def read_maps(old: Path, new: Path, work: Path, slow: bool) -> None:
         ("last", hops[-1]),
     ):
         run(f"crossing, {label} hop", "crossing", *where, address)
+    glance = overview(map_)
+    for label, name in ("busiest", glance.routers.nodes[0].name), ("last", hops[-1]):
+        run(f"crossing --exact, {label} router", "crossing", *where, name, "--exact", repeats=1)
+    run("as, busiest", "as", *where, glance.ases.nodes[0].name)
     run("router", "router", *where, hops[len(hops) // 2])
     run("unfinished", "unfinished", *where)
     run("unseen", "unseen", *where)
     run("diff", "diff", old, new)
     run(f"path, {PAIRS:,} pairs", "path", *where, "--pairs", pairs, "--json", repeats=1)
-    for format in ("csv", "graphml", "itdk", *(("atlas", "scamper") if slow else ())):
-        out = work / "itdk" if format == "itdk" else os.devnull
+    for format in ("csv", "graphml", "itdk", *(("paths", "atlas", "scamper") if slow else ())):
+        shutil.rmtree(work / format, ignore_errors=True)
+        out = work / format if format in ("itdk", "paths") else os.devnull
         run(f"export {format}", "export", *where, "--format", format, "--out", out, repeats=1)
 
 
@@ -92,7 +98,7 @@ def main() -> None:
     parser.add_argument("--size", choices=SIZES, default="small")
     parser.add_argument("--maps", type=Path, nargs=2, metavar=("OLD", "NEW"))
     parser.add_argument("--work", type=Path, required=True)
-    parser.add_argument("--traces", action="store_true", help="also export atlas and scamper")
+    parser.add_argument("--traces", action="store_true", help="also export paths and traces")
     options = parser.parse_args()
     options.work.mkdir(parents=True, exist_ok=True)
     maps = options.maps or [options.work / "1", options.work / "2"]

@@ -30,6 +30,21 @@ def test_a_maps_data_goes_with_its_heading(page, url, trouble):
     page.unroute_all(behavior="ignoreErrors")
 
 
+def test_a_graph_may_be_put_away_before_it_is_drawn(page, url):
+    held = []
+    page.route("**/vendor/*", lambda route: held.append(route))
+    page.goto(url)
+    for view in "ASes", "Core routers", "ASes":
+        page.get_by_role("button", name=view).click()
+    while not held:
+        page.wait_for_timeout(50)
+    held[0].continue_()
+    expect(page.locator("#overview canvas").first).to_be_visible()
+    page.get_by_label("Map").select_option("1")
+    expect(page.locator("#changes")).to_contain_text("no earlier map")
+    expect(page.locator("#overview canvas").first).to_be_visible()
+
+
 def test_a_path_goes_when_another_is_asked_for(page, url):
     page.goto(url)
     expect(page.locator("#path")).to_contain_text(ip(1))

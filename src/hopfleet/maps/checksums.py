@@ -16,6 +16,7 @@ from hopfleet.maps.arrays import Array
 
 CHECKSUMS = "checksums.msgpack"
 BLOCK = 1 << 16  # bytes
+FEW_ROWS = 100_000  # for more, it is quicker to check their whole column
 
 
 class Damaged(InputError):
@@ -142,12 +143,10 @@ class CheckedColumn(NDArrayOperatorsMixin):
         return len(self._values)
 
     def __getitem__(self, rows: Any) -> Any:
-        if isinstance(rows, slice):
-            self._check(np.arange(*rows.indices(len(self))))
-        elif isinstance(rows, int | np.integer | np.ndarray) and np.asarray(rows).dtype.kind == "i":
-            self._check(np.asarray(rows))
-        else:
+        places = range(len(self))[rows] if isinstance(rows, slice) else np.ravel(rows)
+        if len(places) > FEW_ROWS or np.asarray(places).dtype.kind == "b":
             return self._whole()[rows]
+        self._check(np.asarray(places))
         return self._values[rows]
 
     def searchsorted(self, wanted: Any, side: Any = "left", sorter: Any = None) -> Any:

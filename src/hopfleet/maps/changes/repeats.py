@@ -5,44 +5,55 @@ keeps to its path for as long as routing does. If another interface answered the
 route has changed. A warm round sends one flow again for each link of the last map.
 """
 
+from functools import partial
+from typing import NamedTuple
+
 import numpy as np
 
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.answers import Contradiction
-from hopfleet.maps.arcs import rows_at
-from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, hashed, search, spans
+from hopfleet.maps.arcs import rows_at, rows_under
+from hopfleet.maps.arrays import (
+    NONE,
+    Array,
+    distinct,
+    find,
+    first_rows,
+    hashed,
+    in_threads,
+    search,
+    spans,
+)
 from hopfleet.maps.changes.alignment import Alignment, Side
 
-MOST_SIEVE_BITS = 30
+REPLIES_PER_TASK = 1 << 18  # which a thread joins within its cache
+
+
+class _Found(NamedTuple):
+    """Rows of replies, in the old map above those in the new."""
+
+    moved: Array
+    held: Array  # once for each probe
 
 
 class Repeats:
     """Each field has a value for either side. A *proof* is a position in `moved`."""
 
     def __init__(self, both: Alignment) -> None:
-        self._both, old, new = both, both.old, both.new
-        was, now = _same_probes(old, new)
-        before, after = old.index.replies.address[was], new.index.replies.address[now]
-        is_held = old.shared[before] == new.shared[after]
-        # A probe that had several answers in one round has moved only if it kept none.
-        is_moved = ~np.isin(was, was[is_held]) & ~np.isin(now, now[is_held])
-        wavering = np.append(_wavering(old), _wavering(new))
-        is_moved &= ~np.isin(old.router[before], wavering) & ~np.isin(new.router[after], wavering)
-        self.moved = {old: was[is_moved], new: now[is_moved]}  # rows of replies
-        self.senders = {old: before[is_moved], new: after[is_moved]}  # of those
-        self._held = {  # keys (address, vantage): it answered that one's same probe in both rounds
-            side: distinct(ix.pair_key(senders, side.index.replies.vantage(rows))[is_held])
-            for side, senders, rows in ((old, before, was), (new, after, now))
-        }
-        probes = hashed(old.index.replies.key[was], old.index.replies.flow[was])
-        # By address, how many such probes it answered.
-        self.held = {
-            side: np.bincount(
-                senders[is_held][first_rows(probes[is_held])], minlength=len(side.router)
-            )
-            for side, senders in ((old, before), (new, after))
-        }
+        self._both, sides = both, (both.old, both.new)
+        keys, wavering = both.new.index.replies.key, np.concatenate(list(map(_wavering, sides)))
+        cuts = [0, *ix.high(keys[::REPLIES_PER_TASK]).tolist(), both.new.map.manifest.targets]
+        parts = in_threads(partial(_compare, both, wavering), map(np.arange, cuts, cuts[1:]))
+        moved, held = map(np.hstack, zip(*parts, strict=True))
+        self.moved = dict(zip(sides, moved, strict=True))  # rows of replies
+        self.senders = {side: side.index.replies.address[rows] for side, rows in self.moved.items()}
+        self.held = {}  # by address, the probes that it answered in both rounds
+        self._held = {}  # the keys (address, vantage) of those
+        for side, rows in zip(sides, held, strict=True):
+            senders = side.index.replies.address[rows]
+            self.held[side] = np.bincount(senders, minlength=len(side.router))
+            self._held[side] = distinct(ix.pair_key(senders, side.index.replies.vantage(rows)))
 
     def have_held(self, side: Side, addresses: Array, vantages: Array) -> Array:
         """Whether each answered one probe from its vantage in both rounds."""
@@ -67,31 +78,37 @@ class Repeats:
         )
 
 
-def _same_probes(old: Side, new: Side) -> tuple[Array, Array]:
-    """The rows of each two replies to one probe, which expired in both rounds."""
-    before, after = old.index.replies, new.index.replies
-    was, now = _sieved(before, after)
-    was = was[before.outcome(was) == Outcome.TIME_EXCEEDED]
-    now = now[after.outcome(now) == Outcome.TIME_EXCEEDED]
+def _compare(both: Alignment, wavering: Array, prefixes: Array) -> _Found:
+    """Toward some of the new map's prefixes."""
+    old, new = both.old, both.new
+    was, now = rows = _same_probes(old, new, prefixes)
+    before, after = old.index.replies.address[was], new.index.replies.address[now]
+    is_held = old.shared[before] == new.shared[after]
+    # A probe that had several answers in one round has moved only if it kept none.
+    is_moved = ~np.isin(was, was[is_held]) & ~np.isin(now, now[is_held])
+    is_moved &= ~np.isin(old.router[before], wavering) & ~np.isin(new.router[after], wavering)
+    probes = hashed(old.index.replies.key[was], old.index.replies.flow[was], before)
+    return _Found(rows[:, is_moved], rows[:, is_held][:, first_rows(probes[is_held])])
+
+
+def _same_probes(old: Side, new: Side, prefixes: Array) -> Array:
+    """The rows of each two answers to one probe, which expired in both rounds."""
     # Balancers hash the source address, whatever the vantage's name.
     sources = {vantage.address: n for n, vantage in enumerate(old.map.vantages)}
-    senders = np.array([sources.get(each.address, NONE) for each in new.map.vantages], np.int64)
-    theirs = new.other_prefixes(ix.high(after.key[now])), senders[after.vantage(now)]
-    ours = hashed(ix.high(before.key[was]), before.vantage(was), before.hop(was), before.flow[was])
-    order = ours.argsort()
-    owners, rows = rows_at(ours[order], hashed(*theirs, after.hop(now), after.flow[now]))
-    return was[order[rows]], now[owners]
-
-
-def _sieved(*tables: ix.Replies) -> list[Array]:
-    """The rows whose flow both tables may have. Few do, so this spares sorting the others."""
-    bits = min((16 * max(len(table.flow) for table in tables)).bit_length(), MOST_SIEVE_BITS)
-    places = [table.flow[:] & np.uint32((1 << bits) - 1) for table in tables]
-    marks = np.zeros(1 << bits, np.uint8)
-    marks[places[0]] = 1
-    later = np.flatnonzero(marks[places[1]])
-    marks[places[1][later]] = 2
-    return [np.flatnonzero(marks[places[0]] == 2), later]
+    answers = []
+    for side, toward in (old, new.other_prefixes(prefixes)), (new, prefixes):
+        replies = side.index.replies
+        senders = np.array([sources.get(each.address, NONE) for each in side.map.vantages], int)
+        owners, rows = rows_under(replies.key, toward if len(replies.flow) else toward[:0])
+        probes = hashed(
+            owners, senders[replies.vantage(rows)], replies.hop(rows), replies.flow[rows]
+        )
+        kept = np.flatnonzero(replies.outcome(rows) == Outcome.TIME_EXCEEDED)
+        kept = kept[probes[kept].argsort()] if side is old else kept
+        answers.append((probes[kept], rows[kept]))
+    (sent, was), (sent_again, now) = answers
+    owners, rows = rows_at(sent, sent_again)
+    return np.array([was[rows], now[owners]])
 
 
 def _wavering(side: Side) -> Array:

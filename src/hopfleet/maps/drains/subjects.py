@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from hopfleet.maps import index as ix
-from hopfleet.maps.arcs import rows_under
+from hopfleet.maps.arcs import far_of, rows_under
 from hopfleet.maps.arrays import NONE, Array, distinct, find, in_threads
 from hopfleet.maps.inference import _engine
 from hopfleet.maps.inference.engine import Pairs, engine_of, numbers
@@ -119,7 +119,26 @@ class Subject:
             "is_entrance": self._is_entrance,
             "inlets": distinct(inlets),  # keys (address, node before it, whether per packet)
             "is_terminal": np.isin(ids, index.siblings.a[np.asarray(index.siblings.terminal)]),
+            **_surroundings(index, node, self._is_entrance[: len(node)]),
         }
+
+
+def _surroundings(index: ix.Index, node: Array, is_entrance: Array) -> dict[str, Array]:
+    """The addresses for which a path may show an entrance. A branch can lead to one of those only
+    toward an address that may follow it, or if it is in the tree or its base."""
+    may_show, stand_ins, merges = is_entrance.copy(), index.stand_ins, index.merges
+    may_show[ix.high(merges.key[is_entrance[merges.other]])] = True
+    may_show[stand_ins.address[np.append(may_show, True)[stand_ins.shown]]] = True
+    may_show = np.isin(node, node[may_show])
+    enters = np.append(may_show[far_of(index.arcs.key)], False)  # by arc
+    following = [ix.low(table.key[enters[table.arc]]) for table in (index.forks, index.leads)]
+    is_in_tree = np.zeros(len(index.prefixes.key) + 1, bool)  # the last is for NONE
+    is_in_tree[ix.high(index.steps.key[enters[index.steps.arc]])] = True
+    return {
+        "may_show": may_show,
+        "may_follow": np.isin(node, np.concatenate(following)),
+        "is_in_tree": is_in_tree[:-1] | is_in_tree[index.prefixes.base],
+    }
 
 
 def _keys(addresses: Sequence[Array | None]) -> Array:

@@ -37,8 +37,7 @@ def write_paths(map_: Map, directory: Path) -> None:
 
     def write(start: int) -> None:
         path = folder / f"part-{start // size:05}.parquet"
-        options = {"compression": "zstd", "use_dictionary": False, "write_statistics": ["class"]}
-        with pq.ParquetWriter(path, schema, **options) as part:
+        with pq.ParquetWriter(path, schema, compression="zstd", write_statistics=["class"]) as part:
             for batch in map(classes.batch, batches[start : start + size]):
                 part.write_table(pa.concat_tables(rows(*each) for each in batch.weighted()))
 

@@ -14,7 +14,8 @@ enum {
 /* As in `drains.subjects`. */
 #define SUBJECT_COLUMNS(X)                                                                         \
     X(subject, key, 32) X(subject, roles, 0) X(subject, gaps, 0) X(subject, is_entrance, 0)        \
-    X(subject, inlets, 32) X(subject, is_terminal, 0)
+    X(subject, inlets, 32) X(subject, is_terminal, 0) X(subject, may_show, 0)                      \
+    X(subject, may_follow, 0) X(subject, is_in_tree, 0)
 
 typedef struct {
     SUBJECT_COLUMNS(FIELD)
@@ -109,22 +110,40 @@ static bool is_off_its_tree(const Pair *p, const Graph *graph) {
     return !is_complete(&trace) || (near != NONE && !holds(graph->ends, near));
 }
 
-/* False if the path cannot list an entrance. That spares most pairs the rest of the work. */
-static bool may_cross(const Pair *p, const Subject *s, const Cells *spine, const Graph *graph) {
-    const Index *ix = p->ix;
-    Id toward[] = {p->own, p->tree, count_of(under(&ix->wavering_key, p->base)) ? p->base : NONE};
-    Cells cells = *spine;
-    List met = {0};
-    follow_trace(p, &cells, false);
-    ANSWERING(column, &cells) push(&met, cells.at[column]);
-    extend(&met, graph->addresses);
-    for (int n = OWN; n <= BASE; n++)
-        ROWS(row, results_of(&ix->replies_key, p->vantage, toward[n]))
-            push(&met, at(&ix->replies_address, row));
-    EACH(masked, met) {
-        Id address = unmask(p, masked);
-        if (is_entrance(s, address) || count_of(under(&ix->merges_key, address))) return true;
+/* Most pairs come nowhere near the subject, and these tests spare them most of the work. */
+
+static bool may_have_heard(const Pair *p, const Subject *s, Id prefix) {
+    ROWS(row, results_of(&p->ix->replies_key, p->vantage, prefix))
+        if (at(&s->subject_may_show, at(&p->ix->replies_address, row))) return true;
+    return false;
+}
+
+/* By what all members of the pair's tree share. */
+static bool tree_may_cross(const Pair *p, const Subject *s) {
+    if (may_have_heard(p, s, p->tree)) return true;
+    if (count_of(under(&p->ix->wavering_key, p->base)) && may_have_heard(p, s, p->base)) return true;
+    bool may_branch = p->tree != NONE && at(&s->subject_is_in_tree, p->tree);
+    Cells spine;
+    walk(p, &spine);
+    ANSWERING(column, &spine) {
+        if (at(&s->subject_may_show, spine.at[column])) return true;
+        may_branch |= at(&s->subject_may_follow, spine.at[column]);
     }
+    if (!may_branch) return false;
+    Growth growth = {p};
+    grow(&growth, &spine);
+    EACH(node, growth.nodes)
+        if (at(&s->subject_may_show, node)) return true;
+    return false;
+}
+
+enum { REMEMBERED = 1024 }; /* vantages, each with the last tree that it cannot cross in */
+
+static bool may_cross(const Pair *p, const Subject *s, Id clear[REMEMBERED]) {
+    Id key = KEY(p->tree + 2, p->vantage << 1 | p->loops), *last = &clear[p->vantage & (REMEMBERED - 1)];
+    if (may_have_heard(p, s, p->own) || count_of(under(&p->ix->traces_key, p->own))) return true;
+    if (*last != key && tree_may_cross(p, s)) return true;
+    *last = key;
     return false;
 }
 
@@ -134,11 +153,11 @@ typedef struct {
     Graph graph; /* without stand-ins. A list hides one branch behind another's silence; this does not */
 } Crossing;
 
-static Crossing cross(const Pair *p, const Subject *s) {
+static Crossing cross(const Pair *p, const Subject *s, Id clear[REMEMBERED]) {
     Cells spine;
+    if (!may_cross(p, s, clear)) return (Crossing){0};
     walk(p, &spine);
     Crossing c = {.graph = widen(p, &spine)};
-    if (!may_cross(p, s, &spine, &c.graph)) return c;
     Path path = infer(p, &spine, &c.graph, false);
     c.listed = sightings_in(&path.cells, path.branches);
     c.parts = seen_crossing(p, s);

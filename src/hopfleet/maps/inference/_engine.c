@@ -184,7 +184,8 @@ static PyObject *about_subject(Engine *self, PyObject *args, Writer write, int c
     PyObject *pairs;
     Roles *roles;
     if (!PyArg_ParseTuple(args, "OO!", &pairs, &RolesType, &roles)) return NULL;
-    return run(self, pairs, write, &(Call){.subject = &roles->columns}, count);
+    Call call = {.subject = &roles->columns, .clear = (Id[REMEMBERED]){0}};
+    return run(self, pairs, write, &call, count);
 }
 
 static PyObject *engine_parts(Engine *self, PyObject *args) {

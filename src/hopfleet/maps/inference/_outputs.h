@@ -13,6 +13,7 @@ typedef struct {
     Id number; /* of the pair */
     int is_masked, is_published;
     const Subject *subject;
+    Id *clear; /* for `may_cross` */
     Column offsets, letters; /* of the addresses' texts */
     Output *out[MOST_OUTPUTS];
 } Call;
@@ -146,7 +147,7 @@ static void write_json(const Pair *p, const Call *call) {
 }
 
 static void write_parts(const Pair *p, const Call *call) {
-    List parts = cross(p, call->subject).parts;
+    List parts = cross(p, call->subject, call->clear).parts;
     EACH(part, parts) put_id(call->out[0], KEY(call->number, part));
 }
 
@@ -155,7 +156,7 @@ static void write_seen(const Pair *p, const Call *call) {
 }
 
 static void write_way_round(const Pair *p, const Call *call) {
-    Crossing crossing = cross(p, call->subject);
+    Crossing crossing = cross(p, call->subject, call->clear);
     Id flows = 0;
     put_id(call->out[0], way_round(p, call->subject, crossing, &flows));
     put_id(call->out[1], flows);
