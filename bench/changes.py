@@ -11,6 +11,7 @@ from itertools import product
 from pathlib import Path
 
 import numpy as np
+import pyarrow.parquet as pq
 
 from hopfleet.core.addresses import parse
 from hopfleet.inputs import parse_pairs
@@ -73,6 +74,20 @@ def judge(network, link, old, new):
         print(f"  {name}: {marked} marked, {unconfirmed} unconfirmed, {same} same", flush=True)
 
 
+def judge_delays(network, map_):
+    """Those of links between adjacent routers."""
+    truth = {
+        (near, far): 1e3 * s for near, far, s in network.edges[["near", "far", "delay_s"]].tolist()
+    }
+    links = pq.read_table(map_.directory / "links.parquet", filters=[("gap", "==", 0)])
+    close = []
+    for link in links.drop_null().to_pylist():
+        true_ms = truth[tuple(network.router_of(parse(link[end])) for end in ("near", "far"))]
+        close.append(abs(link["delay_ms"] - true_ms) <= max(2, true_ms / 10))
+    known = len(close) / len(links)
+    print(f"seed {network.seed}: {known:.0%} of links have a delay, {np.mean(close):.1%} close")
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seeds", type=int, nargs="+", default=[1])
@@ -88,6 +103,7 @@ def main():
             network = Profile.named(options.profile, SIZES["small"], options.set).network(seed)
             work = (options.work or Path(scratch)) / str(seed)
             old = mapped(network, work / "whole")
+            judge_delays(network, old)
             previous = None if options.cold else old.directory
             for link in network.busiest_links(options.links):
                 new = mapped(network.without_link(link), work / str(link), previous)

@@ -1,6 +1,6 @@
 """What a walk must still ask, so that its vantage's own results place each silence of its path.
 
-The map's rule for that is in `maps/silences.py`.
+The map's rule for that is in `maps/inference/_results.h`.
 """
 
 from collections.abc import Iterable

@@ -8,7 +8,8 @@ const drawn = new Set();
  * `weight` and a `text`. Gives a function that marks changes, each at one node or between two. */
 export async function drawGraph(container, { nodes, edges, onPoint, onChoose }) {
   const { default: cytoscape } = await import("./vendor/cytoscape-3.35.1.min.js");
-  for (const old of drawn) if (!old.container().isConnected) drawn.delete(old), old.destroy();
+  if (!container.isConnected) return () => {};
+  for (const old of drawn) if (!old.container()?.isConnected) drawn.delete(old), old.destroy();
   const colour = (name) => getComputedStyle(document.body).getPropertyValue(`--${name}`);
   const shared = [...Map.groupBy(nodes, (node) => node.group)].filter(([group, all]) => group && all.length > 1);
   const fills = new Map(shared.map(([group], n) => [group, SERIES[n]]));

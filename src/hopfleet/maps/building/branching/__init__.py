@@ -1,7 +1,6 @@
-"""Balancers' branches: what the builder learns of them, and how a reader widens a spine with it.
+"""What the builder learns of balancers' branches, with which a reader widens a spine.
 
-`nodes` groups the addresses that forward alike, and `arcs` the links between two such groups.
+`nodes` groups the addresses that forward alike, and `maps.arcs` the links between two such groups.
 `steps` finds the arcs that each tree took, `diamonds` what one tree's steps say about another's,
-`vetoes` what a tree's own flows say against that, and `widening` applies it all to a pair.
-journal/branches.md has the reasons.
+and `vetoes` what a tree's own flows say against that. journal/branches.md has the reasons.
 """
