@@ -53,7 +53,7 @@ def test_an_agent_that_returns_after_one_shard_has_finished_gets_all_its_paths(t
     away = Conditions(incidents=(Incident(0, Mishap.CRASH, "agent", 2, 150),))
 
     def watch(now, statuses):
-        done_at.extend([now] * (statuses[0].progress == 1))
+        done_at.extend([now] * any(each.progress == 1 for each in statuses))
 
     result = Round(network, job, tmp_path, drawing.names, conditions=away, progress=watch)
     assert done_at[0] < 150 < result.run.round_s - 20
