@@ -64,11 +64,11 @@ def stretch(networks=()):
     return link, flows
 
 
-def test_twice_the_cost_is_worth_one_flow_less_and_the_hottest_router_gets_none():
+def test_twice_the_cost_is_worth_one_flow_less_and_a_router_without_room_gets_none():
     link, flows = stretch()
     assert flows(2) == pytest.approx(flows() - 1)
     link.far.node.price = 1 + constants.HEAT_PRICE
-    assert flows() < 1
+    assert flows(effort.CARE) < 1
 
 
 def test_flows_toward_other_prefixes_spare_no_search_in_the_last_network():

@@ -3,6 +3,7 @@
 import math
 from dataclasses import dataclass
 from functools import cache
+from itertools import islice
 
 from hopfleet.planner import constants
 from hopfleet.planner.graph import Arc, Node
@@ -17,8 +18,10 @@ ARC_THRIFT, LEAST_EFFORT = 0.25, 0.55
 # What looking for a branch is worth, in replies of an idle router. It is likelier beside a new arc,
 # and where other trees have had one.
 STRETCH_WORTH, LIKELIER = 64, 8
-FAMILIAR = 2  # times the flows that an arc needs, at which a new stretch is worth a quarter
+STRETCH_THRIFT = 1.5  # the power of the price, as other trees' flows pass a hot router anyway
+FAMILIAR = 4  # times the flows that an arc needs, at which a new stretch is worth a quarter
 PATH_WORTH = 1  # for each prefix whose paths would all list the branch
+NEAR_END = 6  # hops
 CARE = 10  # times the worth and the patience, while the routers have replies to spare
 
 HOPELESS = 24  # flows for each that passes a router, beyond which another tree must find it
@@ -52,15 +55,19 @@ def worth_for_links(tree: Tree, node: Node, shards: int, *, is_new: bool) -> flo
     return STRETCH_WORTH * (LIKELIER if is_likely else 1) / (1 + familiarity) ** 2
 
 
-def worth_for_paths(arc: Arc) -> float:
-    """For each prefix. Links are nearly all known, so a branch is one of the router's others."""
-    return PATH_WORTH * (LIKELIER if arc.twins else len(arc.near.arcs) > 1)
+def worth_for_paths(tree: Tree, arc: Arc, prefixes: float) -> float:
+    """Of a stretch that others have searched. Links are nearly all known, so a branch is one of
+    the router's other arcs. Near the end, it may enter the last network by links of its own."""
+    if all(map(tree.has, arc.twins)):
+        return PATH_WORTH * prefixes * (len(arc.near.arcs) > len(tree.next[arc.near]))
+    is_near = len([*islice(tree.spine(arc.far), NEAR_END + 1)]) <= NEAR_END
+    return PATH_WORTH * prefixes * LIKELIER + STRETCH_WORTH * is_near
 
 
 def flows_worth(arcs: list[Arc], worth: float) -> float:
     """Each flow halves the chance that a branch beside a single link is still unseen. So twice
     the worth, or half the price, is one more flow."""
-    price = max(max([arc.far.price for arc in arcs]) ** 2, arcs[0].near.price)
+    price = max(max([arc.far.price for arc in arcs]) ** STRETCH_THRIFT, arcs[0].near.price)
     if worth < 2 * price:
         return 0
     # A branch beside a bundle is often a bundle too, and so draws more than one link's share.

@@ -14,7 +14,7 @@ from hopfleet.planner.tree import Place, Tree
 
 # Vantages that meet any router, and one with faces however few prefixes lie behind it.
 FIRST_VIEWERS, FEWEST_VIEWERS = 6, 24
-WAVES = 2, 12  # of flows, since a balancer may lead them past the router
+WAVES = 2, 12, 36  # of flows, since a balancer may lead them past the router
 _VIEWED, _PAIRED = 1 << 32, 1 << 33  # in the keys of searches
 
 
@@ -71,7 +71,7 @@ async def _view(tracer: Tracer, tree: Tree, link: Link, most: int) -> None:
     tracer.random.shuffle(places)
     unmet = (place for place in places if insists or not met >> place[0] & 1)
     unasked = (place for place in unmet if tracer.claim(node.key, place[0], _VIEWED))
-    chosen = [*islice(unasked, most)] * (WAVES[-1] if insists else 1)
+    chosen = [*islice(unasked, most)] * (WAVES[1] if insists else 1)
     await _send(tracer, tree, link, chosen)
 
 

@@ -114,22 +114,27 @@ async def graft(tracer: Tracer, tail: Tree, border: Border) -> None:
         if doors is tail.doors or not doors:
             return
         tail.doors = doors
-        first, *rest = sorted(doors, key=lambda door: -len(doors[door]))
-        # One flow goes ahead, since the others stop where they join it.
-        await _enter(tracer, tail, border, first, doors[first], _WAVES[:1])
-        await tracer.tasks.gather(
-            _enter(tracer, tail, border, door, doors[door], _WAVES[door is first :])
-            for door in (first, *rest)
-        )
+        if not tail.next:
+            await _lead(tracer, tail, border, doors)
+        await tracer.tasks.gather(_enter(tracer, tail, border, *each) for each in doors.items())
+
+
+async def _lead(
+    tracer: Tracer, tail: Tree, border: Border, doors: dict[Interface, list[Place]]
+) -> None:
+    """One flow goes ahead, since the others stop where they join it. The census's is sure to meet
+    the last hop's known address, where another would have to show that its path has ended."""
+    alive, rank = set(tracer.prober.alive), tracer.rank(tail.destination, Stage.GRAFT)
+    ways = ((door, *place) for door, places in doors.items() for place in places)
+    door, vantage, hop = max(ways, key=lambda way: (way[1] in alive, way[1] == tail.witness))
+    flow = tracer.flows.steady(vantage, tail.prefix, rank)
+    with suppress(Unsent):
+        for link in await step_from(tracer, tail, flow, door.node, hop, "graft"):
+            border.observe(link)
 
 
 async def _enter(
-    tracer: Tracer,
-    tail: Tree,
-    border: Border,
-    door: Interface,
-    places: list[Place],
-    waves: tuple[_Wave, ...],
+    tracer: Tracer, tail: Tree, border: Border, door: Interface, places: list[Place]
 ) -> None:
     base, vantages = tail.base, tracer.graph.vantages
     assert base
@@ -145,7 +150,7 @@ async def _enter(
             for link in links:
                 border.observe(link)
 
-    for wave in waves:
+    for wave in _WAVES:
         tail.refresh()
         if door.node in tail.next:
             return

@@ -140,8 +140,10 @@ class Origin:
         return _FITNESS.index(self._ends[prefix].ending)
 
     def _tree(self, prefix: int, base: Tree | None = None) -> Tree:
-        goal, ending = self._goal(prefix), self._ends[prefix].ending
-        return Tree(self._tracer.graph, self._destination, prefix, goal, base, ending=ending)
+        graph, goal, end = self._tracer.graph, self._goal(prefix), self._ends[prefix]
+        return Tree(
+            graph, self._destination, prefix, goal, base, ending=end.ending, witness=end.vantage
+        )
 
     async def _span(self, prefix: int, difference: Difference | None = None) -> Route:
         crew, destination, tree = self._crew, self._destination, self._tree(prefix)

@@ -23,6 +23,7 @@ Pair: TypeAlias = tuple[Address, Address, int]  # near, far, and the silent hops
 # The hotter end's share of the repeats. Equal shares could fall in step with a balancer that takes
 # turns. With less than the second, the other end's repeats would grow out of proportion.
 SHARE, SPARED_SHARE = 0.35, 0.2
+TIGHT_SHARE = 0.05  # where a reply takes tens of times as long as the other end's
 FIRST_REPEATS = 3  # at each end of a suspect pair, at which most impostors fall
 WAVES, WIDEST_WAVE = 7, 96  # enough where a third of the replies are lost
 LEAST_OVERLAP = 0.1  # of packets that seem to meet both ends; no proof of fewer would end in time
@@ -323,6 +324,8 @@ class Proving:
         asked afterwards, which shows that the vantage still hears."""
         if not sighting.silent_hops:
             return True
+        if near := results.get(sighting.near_hop):  # by which the budget tells who may answer
+            sighting.flow.results[sighting.near_hop] = near
         gap, before = self._nearest.get(pair[1], (pair[2], None))
         # A router in the gap may be found only later, and true silence costs no budget.
         more = rules.silences_needed(suspect=True) - 1
@@ -395,11 +398,8 @@ class Proving:
         far = self._end(flow, sighting.near_hop + pair[2] + 1, pair[1])
         for wave in range(WAVES):
             is_suspect = tainted or self._is_suspect(pair)
-            heat = {near: self._heat_before(far.address), far: self._prober.heat(far.address)}
-            willing, spared = sorted(heat, key=lambda end: (end.unanswered > 0, heat[end]))
-            is_hot = heat[spared] > max(constants.SPARED_HEAT, 2 * heat[willing])
-            is_spared = (is_hot or spared.unanswered) and not willing.unanswered
-            share, needed = SPARED_SHARE if is_spared else SHARE, rules.weight_needed(is_suspect)
+            spared, willing, share = self._shares(near, far)
+            needed = rules.weight_needed(is_suspect)
             repeats = _repeats(spared.prospect, willing.prospect, share, needed)
             if is_suspect and not wave:
                 repeats = FIRST_REPEATS, FIRST_REPEATS
@@ -433,9 +433,19 @@ class Proving:
             self._ends.pop(_place(flow, end.hop, end.address), None)
         return False
 
-    def _heat_before(self, far: Address) -> float:
-        """A hub's addresses each look cool, until they are known to be one router."""
-        return sum({self._prober.heat(near) for near, _, _ in self._into[far]})
+    def _shares(self, near: _End, far: _End) -> tuple[_End, _End, float]:
+        """The end that is hot or alone loses replies, the other end, and the first one's share."""
+        prober = self._prober
+        # A hub's addresses each look cool, until they are known to be one router.
+        before = {prober.heat(pair[0]) for pair in self._into[far.address]}
+        heat = {near: sum(before), far: prober.heat(far.address)}
+        tight = {end: prober.learned_rate(end.address) is not None for end in heat}
+        willing, spared = sorted(heat, key=lambda k: (tight[k], k.unanswered > 0, heat[k]))
+        if willing.unanswered or tight[willing]:
+            return spared, willing, SHARE
+        is_hot = heat[spared] > max(constants.SPARED_HEAT, 2 * heat[willing])
+        share = SPARED_SHARE if is_hot or spared.unanswered else SHARE
+        return spared, willing, TIGHT_SHARE if tight[spared] else share
 
     def _end(self, flow: Flow, hop: int, address: Address) -> _End:
         """A flow's repeats at a router count for its links in and out."""

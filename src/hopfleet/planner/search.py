@@ -86,7 +86,7 @@ class Search:
         def is_idle(node: Node) -> bool:
             """It seems to lead only into the tail, and is dear to make sure of."""
             fars = [arc.far for arc in base.next.get(node, ())]
-            return all(far in tail.next and far.price >= constants.DEAR for far in fars)
+            return all(far in tail.next and self._tracer.is_hot(far.interfaces[0]) for far in fars)
 
         tail.refresh()
         wanted = [each for each in entrances if not is_idle(each.node)]
@@ -147,6 +147,7 @@ class Search:
         return list(filter(None, drawn))
 
     def _tally(self, at: Interface) -> _Tally:
+        self._tree.refresh()
         fars = (arc.links[0].far.address for arc in self._tree.next.get(at.node, ()))
         care = effort.CARE if all(map(self._tracer.may_search, fars)) else 1
         return _Tally(at=at, care=care, promise=min(care, 2))
@@ -185,8 +186,11 @@ class Search:
                 continue
             own, stretch = self._keys(arc)
             is_new = own not in searched and arc.flows < stopping_point(len(arc.interfaces))
-            worth = effort.worth_for_paths(arc) * each
-            worth = worth and worth * tree.passing(node, passing).bit_count()
+            worth = 0.0
+            if len(node.arcs) > 1:
+                worth = effort.worth_for_paths(
+                    tree, arc, each * tree.passing(node, passing).bit_count()
+                )
             is_first = is_new or (stretch not in searched and self._flows(node, effort.CARE) >= 1)
             if is_first or effort.flows_worth([arc], worth):
                 tally = tallies[node] = tallies.get(node) or self._tally(arc.links[0].near)

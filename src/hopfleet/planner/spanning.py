@@ -34,7 +34,8 @@ class Spanning:
         tracer.forecast.trees += not tree.doors
         waiting, group = tracer.random.sample(vantages, len(vantages)), Group(tracer.tasks)
         # Those without an agent go last, so that nobody waits for them.
-        waiting.sort(key=set(tracer.prober.alive).__contains__)
+        alive = set(tracer.prober.alive)
+        waiting.sort(key=lambda vantage: (vantage in alive, vantage == tree.witness))
 
         failed: list[int] = []
         matched_at = ended = 0

@@ -87,6 +87,8 @@ class Tracer:
         Raises Unsent, also if the vantage stays cut off.
         """
         prober, vantages = self.prober, self.vantages
+        if hop == 1 and (gateway := self.gateways.get(flow.vantage)) and not router_of(gateway):
+            return await self._ask_gateway(flow)  # no link can stand for it
         # A block's tails all go astray in one way, and each has too few probes to learn from.
         like = (step, self.shard, flow.rank) if step == "graft" else (step, kin or flow.prefix)
         for retries in reversed(range(constants.TRIES)):

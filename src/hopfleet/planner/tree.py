@@ -73,9 +73,11 @@ class Tree:
         base: "Tree | None" = None,
         *,
         ending: Ending = Ending.DARK,
+        witness: int | None = None,
     ) -> None:
         self.destination, self.prefix, self.goal = destination, prefix, goal
         self.base, self.ending, self.loops = base, ending, ending is Ending.LOOP
+        self.witness = witness  # a vantage whose steady flow has met the goal
         destination.leaders.add(prefix)
         self.next: dict[Node, list[Arc]] = {}  # the best attested first
         self.doors: dict[Interface, list[Place]] = {}
