@@ -58,6 +58,12 @@ def test_a_border_router_may_answer_from_anothers_address(borders):
     assert "AS2 (address of AS1)" in said and "AS path: 1 2 3" in said
 
 
+def test_an_as_path_passes_over_a_third_partys_address(tmp_path):
+    for number, path in enumerate(["a1 a2 b1 d1 b2 c1", "a1 a2 b1 d1 d2 b2 c1"]):
+        map_ = sketched(tmp_path / str(number), path)
+        assert detailed_route(map_, "v0", prefix(0)).as_path == [1, 2, 3]
+
+
 def test_an_as_lists_its_neighbours_and_exits(borders):
     answer = autonomous_system(borders, 2)
     assert (answer.routers, answer.prefixes, answer.pairs, answer.exact) == (4, 0, 2, True)

@@ -20,9 +20,9 @@ def as_paths(map_: Map, prefixes: Array, paths: Array, hops: Array, addresses: A
     asns[is_after_gap, 0] = map_.asns(addresses[is_after_gap])
     asns[asns == origins[paths, None]] = 0
     keys = pair_key(paths[:, None], asns)[asns > 0]
-    keys = np.append(
-        keys[run_starts(keys)], pair_key(np.arange(len(origins)), origins)[origins > 0]
-    )
+    keys = keys[run_starts(keys)]
+    keys = np.delete(keys, 1 + np.flatnonzero(keys[:-2] == keys[2:]))  # no route returns to an AS
+    keys = np.append(keys, pair_key(np.arange(len(origins)), origins)[origins > 0])
     keys = keys[np.sort(first_rows(keys))]
     keys = keys[(keys >> 32).argsort(kind="stable")]
     offsets = (keys >> 32).searchsorted(np.arange(len(prefixes) + 1))

@@ -17,11 +17,13 @@ def autonomous_system(
     """One page of its neighbours, each with `limit` links at most in either direction."""
     index, names, own = map_.index, Names(map_), map_.operated_by(asn)
     near, far = map_.owners[index.links.near], map_.owners[index.links.far]
-    crossing = np.flatnonzero((near == asn) != (far == asn))
-    rows = map_.physical_links(((near == asn) != (far == asn)) & (index.links.doubt == 0))
-    others = np.unique(np.where(near == asn, far, near)[rows])
+    is_border, other = (near == asn) != (far == asn), np.where(near == asn, far, near)
+    crossing, rows = (
+        np.flatnonzero(is_border),
+        map_.physical_links(is_border & (index.links.doubt == 0)),
+    )
+    others = np.unique(other[rows])
     # A side is twice a neighbour's position, and one more for the links from it.
-    other = np.where(near == asn, far, near)
     sides = np.where(np.isin(other, others), 2 * others.searchsorted(other) + (far == asn), NONE)
 
     # The groups are the sides, the neighbours, the listed links and the AS itself.

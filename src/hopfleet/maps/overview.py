@@ -18,11 +18,10 @@ SCOUTED_PAIRS = 20_000  # whose spines show which are the busiest
 
 def overview(map_: Map, limit: int = 40) -> Overview:
     """At most `limit` nodes in each graph. Their figures are those of `crossing`."""
-    random, size = np.random.default_rng(0), SCOUTED_PAIRS * bool(map_.manifest.traced)
-    pairs = (
-        random.integers(n or 1, size=size) for n in (len(map_.vantages), map_.manifest.targets)
-    )
-    paths, _, addresses = answering(walk(map_.index, *pairs))
+    table, vantages = map_.index.addresses, len(map_.vantages)
+    total = vantages * map_.manifest.targets
+    drawn = np.random.default_rng(0).choice(total, min(total, SCOUTED_PAIRS), replace=False)
+    paths, _, addresses = answering(walk(map_.index, drawn % vantages, drawn // vantages))
 
     def busiest(groups: Array) -> Array:
         passed = distinct(ix.pair_key(paths, groups[addresses]))
@@ -33,16 +32,14 @@ def overview(map_: Map, limit: int = 40) -> Overview:
         (interface,) = map_.interfaces(np.array([lowest]))
         return GraphNode(interface.router, interface.router_asn, pairs)
 
-    table, owners = map_.index.addresses, map_.owners.astype(np.int64)
-    ases, routers = (
-        np.where(table.seen & ok, each, NONE)
-        for each, ok in ((owners, owners > 0), (table.router, True))
-    )
+    def system(asn: int, pairs: int) -> GraphNode:
+        return GraphNode(f"AS{asn}", asn, pairs)
+
+    ases = np.where(table.seen & (map_.owners > 0), map_.owners.astype(np.int64), NONE)
+    routers = np.where(table.seen, table.router, NONE)
     return Overview(
-        pairs=len(map_.vantages) * map_.manifest.targets,
-        ases=_graph(
-            map_, ases, busiest(ases), lambda asn, pairs: GraphNode(f"AS{asn}", asn, pairs)
-        ),
+        total,
+        ases=_graph(map_, ases, busiest(ases), system),
         routers=_graph(map_, routers, busiest(routers), router),
     )
 

@@ -19,7 +19,7 @@ BORDER = 0.4  # a link between two ASes
 LENT = 0.05  # more, if the near one numbers it: without other signs a router is its address's
 STRANGE = 1.0  # an address of neither AS, as when a router answers from another interface
 ELSEWHERE = 0.9  # a last hop outside the origin of its prefixes
-SURE = 0.9  # by which an address's origin must lose, for AS paths to pass it over
+SURE = 0.6  # by which an address's origin must lose, for AS paths to pass it over
 PASSES = 12
 
 

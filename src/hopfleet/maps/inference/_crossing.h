@@ -1,4 +1,4 @@
-/* Which parts of a subject a pair crosses. A part is some routers, or the links between two sets. */
+/* Which parts of a subject a pair crosses. A part is some routers, or some links. */
 #include "_path.h"
 
 /* What an address is to a part. */
@@ -86,7 +86,8 @@ static void add_listed(const Subject *s, const Path *path, List listed, List *pa
 }
 
 /* A link crosses if it does so from any address of its near place: one router's. */
-static void add_link(const Subject *s, const Graph *graph, const Edge *edge, Id address, List *parts) {
+static void add_link(const Subject *s, const Graph *graph, const Edge *edge, Id address,
+                     List *parts) {
     List before = {0};
     for (int n = 0; n < graph->count; n++)
         if (graph->edges[n].far == edge->near)
@@ -101,9 +102,11 @@ static bool is_off_its_tree(const Pair *p, const Graph *graph) {
     int next = 0;
     if (!follow_trace(p, &trace, false)) return false;
     ANSWERING(column, &trace) {
-        Id node = node_of(p->ix, trace.at[column]), arc = arc_between(p->ix, near, node, column - next);
+        Id node = node_of(p->ix, trace.at[column]);
+        Id arc = arc_between(p->ix, near, node, column - next);
         bool is_known = near == NONE;
-        for (int n = 0; n < graph->count; n++) is_known |= arc != NONE && graph->edges[n].arc == arc;
+        for (int n = 0; n < graph->count; n++)
+            is_known |= arc != NONE && graph->edges[n].arc == arc;
         if (!is_known) return true;
         near = node, next = column + 1;
     }
@@ -121,7 +124,8 @@ static bool may_have_heard(const Pair *p, const Subject *s, Id prefix) {
 /* By what all members of the pair's tree share. */
 static bool tree_may_cross(const Pair *p, const Subject *s) {
     if (may_have_heard(p, s, p->tree)) return true;
-    if (count_of(under(&p->ix->wavering_key, p->base)) && may_have_heard(p, s, p->base)) return true;
+    if (count_of(under(&p->ix->wavering_key, p->base)) && may_have_heard(p, s, p->base))
+        return true;
     bool may_branch = p->tree != NONE && at(&s->subject_is_in_tree, p->tree);
     Cells spine;
     walk(p, &spine);
@@ -140,7 +144,8 @@ static bool tree_may_cross(const Pair *p, const Subject *s) {
 enum { REMEMBERED = 1024 }; /* vantages, each with the last tree that it cannot cross in */
 
 static bool may_cross(const Pair *p, const Subject *s, Id clear[REMEMBERED]) {
-    Id key = KEY(p->tree + 2, p->vantage << 1 | p->loops), *last = &clear[p->vantage & (REMEMBERED - 1)];
+    Id key = KEY(p->tree + 2, p->vantage << 1 | p->loops); /* never 0 */
+    Id *last = &clear[p->vantage & (REMEMBERED - 1)];
     if (may_have_heard(p, s, p->own) || count_of(under(&p->ix->traces_key, p->own))) return true;
     if (*last != key && tree_may_cross(p, s)) return true;
     *last = key;
@@ -150,7 +155,7 @@ static bool may_cross(const Pair *p, const Subject *s, Id clear[REMEMBERED]) {
 typedef struct {
     List parts;  /* that any known branch crosses, or that the pair's own replies show */
     List listed; /* sightings */
-    Graph graph; /* without stand-ins. A list hides one branch behind another's silence; this does not */
+    Graph graph; /* without stand-ins; unlike a list, it hides no branch behind a silence */
 } Crossing;
 
 static Crossing cross(const Pair *p, const Subject *s, Id clear[REMEMBERED]) {

@@ -150,7 +150,8 @@ static int way_round(const Pair *p, const Subject *s, Crossing c, Id *flows) {
     Rows own = results_of(&ix->replies_key, p->vantage, p->own);
     List met = {0};
     EACH(sighting, c.listed) push(&met, sighting + KEY(1, 0));
-    ROWS(row, own) push(&met, KEY(hop_of(at(&ix->replies_key, row)), at(&ix->replies_address, row)));
+    ROWS(row, own)
+        push(&met, KEY(hop_of(at(&ix->replies_key, row)), at(&ix->replies_address, row)));
     EACH(address, c.graph.addresses)
         if (address >= 0) push(&met, KEY(0, address));
     Neighbours n = neighbours_among(ix, s, met);
@@ -159,7 +160,8 @@ static int way_round(const Pair *p, const Subject *s, Crossing c, Id *flows) {
         if (n.marks[k] & (ROUTER | FAR)) *flows += flows_toward_tree(p, n.addresses.at[k]);
     List aside = detours(p, s, &n);
     ROWS(row, own)
-        if (outcome_of(at(&ix->replies_key, row)) != LATE && holds(aside, at(&ix->replies_address, row)))
+        if (outcome_of(at(&ix->replies_key, row)) != LATE &&
+            holds(aside, at(&ix->replies_address, row)))
             return SEEN_WAY_ROUND;
     return aside.count || can_avoid(s, &c.graph, &n) ? INFERRED_WAY_ROUND : NO_WAY_ROUND;
 }

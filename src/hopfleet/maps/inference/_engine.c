@@ -4,7 +4,7 @@
 /* Output: bytes that numpy or Arrow take over without a copy */
 
 static int output_buffer(Output *self, Py_buffer *view, int flags) {
-    void *bytes = self->bytes ? self->bytes : (void *)&self->room; /* none is read, but NULL is odd */
+    void *bytes = self->bytes ? self->bytes : (void *)&self->room; /* never NULL, even if empty */
     return PyBuffer_FillInfo(view, (PyObject *)self, bytes, self->size, false, flags);
 }
 
@@ -44,7 +44,8 @@ static bool view(Column *c, PyObject *array) {
 }
 
 /* Asks `source` for a column. Sorted keys have a `shift`, and most are below `highs` then. */
-static bool bind(Column *c, PyObject *source, const char *table, const char *name, int shift, Id highs) {
+static bool bind(Column *c, PyObject *source, const char *table, const char *name, int shift,
+                 Id highs) {
     PyObject *array, *found = PyObject_CallFunction(source, "ssi", table, name, shift);
     bool is_bound = found && PyArg_ParseTuple(found, "O|y*nnO", &array, &c->unchecked, &c->offset,
                                               &c->block, &c->check) && view(c, array);
@@ -57,7 +58,8 @@ static bool bind(Column *c, PyObject *source, const char *table, const char *nam
     return is_bound;
 }
 
-#define BIND(table, name, shift) &&bind(&columns->table##_##name, source, #table, #name, shift, highs)
+#define BIND(table, name, shift) \
+    &&bind(&columns->table##_##name, source, #table, #name, shift, highs)
 #define RELEASE(table, name, shift) release(&self->columns.table##_##name);
 
 /* Roles */
@@ -70,7 +72,8 @@ typedef struct {
 static PyObject *roles_new(PyTypeObject *type, PyObject *args, PyObject *Py_UNUSED(keywords)) {
     PyObject *source;
     long long highs;
-    Roles *self = PyArg_ParseTuple(args, "OL", &source, &highs) ? (Roles *)type->tp_alloc(type, 0) : NULL;
+    if (!PyArg_ParseTuple(args, "OL", &source, &highs)) return NULL;
+    Roles *self = (Roles *)type->tp_alloc(type, 0);
     Subject *columns = self ? &self->columns : NULL;
     if (!(self SUBJECT_COLUMNS(BIND))) Py_CLEAR(self);
     return (PyObject *)self;
@@ -114,12 +117,12 @@ static void engine_free(Engine *self) {
 
 typedef void Writer(const Pair *, const Call *);
 
-static bool write_all(const Index *ix, const Column *vantages, const Column *prefixes, bool is_probed,
-                      Writer write, Call *call) {
+static bool write_all(const Index *ix, const Column *vantages, const Column *prefixes,
+                      bool with_own_results, Writer write, Call *call) {
     if (setjmp(way_out)) return false;
     for (; call->number < prefixes->length; call->number++) {
         Pair pair = pair_of(ix, at(vantages, call->number), at(prefixes, call->number));
-        if (!is_probed) pair.own = NONE;
+        if (!with_own_results) pair.own = NONE;
         write(&pair, call);
         reuse_slab();
     }
@@ -130,8 +133,8 @@ static bool write_all(const Index *ix, const Column *vantages, const Column *pre
 static PyObject *run(Engine *self, PyObject *pairs, Writer write, Call *call, int count) {
     Column vantages = {0}, prefixes = {0};
     PyObject *first, *second, *outputs = PyTuple_New(count);
-    int is_probed;
-    bool is_done = outputs && PyArg_ParseTuple(pairs, "OOp", &first, &second, &is_probed) &&
+    int with_own_results;
+    bool is_done = outputs && PyArg_ParseTuple(pairs, "OOp", &first, &second, &with_own_results) &&
                    view(&vantages, first) && view(&prefixes, second);
     for (int n = 0; n < count && is_done; n++) {
         is_done = (call->out[n] = (Output *)OutputType.tp_alloc(&OutputType, 0));
@@ -139,7 +142,7 @@ static PyObject *run(Engine *self, PyObject *pairs, Writer write, Call *call, in
     }
     if (is_done) {
         PyThreadState *state = PyEval_SaveThread();
-        is_done = write_all(&self->columns, &vantages, &prefixes, is_probed, write, call);
+        is_done = write_all(&self->columns, &vantages, &prefixes, with_own_results, write, call);
         free_slabs(&slab);
         PyEval_RestoreThread(state);
     }

@@ -21,7 +21,7 @@ typedef struct {
     Edge *edges;  /* in order of `near` */
     int *leaving; /* by place: its first edge */
     List addresses;
-    List disputed; /* nodes from which the tree was seen only on other ways, none known to its end */
+    List disputed; /* nodes that the tree left only by other ways, none known to its end */
 } Graph;
 
 static inline Rows edges_from(const Graph *graph, int place) {
@@ -82,7 +82,7 @@ static void connect_places(const Growth *g, Graph *graph) {
         graph->leaving[place + 1] += graph->leaving[place];
 }
 
-/* A node's arcs are numbered in a row, so its first 64 each have their own. */
+/* As in the builder's `Company`. */
 static uint64_t bit_of(Id arc) { return arc == NONE ? 0 : (uint64_t)1 << arc % 64; }
 
 /* Whether a link was in use beside the `others` of its balancer's arcs, where that may matter. */
@@ -139,9 +139,11 @@ static void name_edges_from(const Pair *p, Graph *graph, int place) {
         ROWS(link, under(&ix->bundles_key, edge->arc)) {
             Id address = LOW(at(&ix->bundles_key, link));
             if (at(&ix->nodes_has_faces, address)) address = face_of(p, address, NONE);
-            else if (!keeps_company(ix, link, arcs & ~bit_of(edge->arc), width > SURE_WIDTH)) continue;
+            else if (!keeps_company(ix, link, arcs & ~bit_of(edge->arc), width > SURE_WIDTH))
+                continue;
             else if (for_tree_or_base(p, &ix->unused_key, link)) continue;
-            if (address != NONE && !is_cut(ix, graph, link, edge->far)) name_edge(graph, edge, address);
+            if (address != NONE && !is_cut(ix, graph, link, edge->far))
+                name_edge(graph, edge, address);
         }
         /* A spine is joined by routers, so its own address may be another link's: a last resort. */
         if (edge->own != NONE && !count_of(edge->addresses)) name_edge(graph, edge, edge->own);

@@ -162,7 +162,9 @@ static Rows results_of(const Column *reply_keys, Id vantage, Id prefix) {
 }
 
 static inline bool has_branches(const Index *ix) { return ix->nodes_node.length; }
-static inline Id router_of(const Index *ix, Id address) { return at(&ix->addresses_router, address); }
+static inline Id router_of(const Index *ix, Id address) {
+    return at(&ix->addresses_router, address);
+}
 static inline Id node_of(const Index *ix, Id address) {
     return has_branches(ix) ? at(&ix->nodes_node, address) : router_of(ix, address);
 }
@@ -177,14 +179,15 @@ static inline Id arc_between(const Index *ix, Id near, Id far, int gap) {
 typedef struct {
     const Index *ix;
     Id vantage, prefix, tree, base;
-    Id own; /* the prefix; or NONE, for the path that it would have if the vantage had not probed it */
+    Id own; /* the prefix; or NONE, to leave out the pair's own results */
     bool loops;
 } Pair;
 
 static Pair pair_of(const Index *ix, Id vantage, Id prefix) {
     Id tree = at(&ix->prefixes_tree, prefix);
     Id base = tree == NONE ? NONE : at(&ix->prefixes_base, tree);
-    return (Pair){ix, vantage, prefix, tree, base, prefix, at(&ix->prefixes_ending, prefix) == LOOP};
+    return (Pair){
+        ix, vantage, prefix, tree, base, prefix, at(&ix->prefixes_ending, prefix) == LOOP};
 }
 
 static inline bool for_tree_or_base(const Pair *p, const Column *keys, Id low) {

@@ -38,7 +38,8 @@ static void offer(Flow **flows, Flow *before, const Edge *edge, const Results re
         flows[hop] = rival;
     }
     bool wins_tie = rival->before->hop == before->hop && edge < rival->edge;
-    if (price < rival->price + wins_tie) rival->price = price, rival->edge = edge, rival->before = before;
+    if (price < rival->price + wins_tie)
+        rival->price = price, rival->edge = edge, rival->before = before;
 }
 
 /* The whole flow to list. It has at `least` so many hops, if any has. */

@@ -48,7 +48,8 @@ static void *allot(size_t bytes) {
     return &own->words[(own->used += words) - words];
 }
 
-#define ZEROED(type, count) ((type *)memset(allot((count) * sizeof(type)), 0, (count) * sizeof(type)))
+static void *zeroed(size_t bytes) { return memset(allot(bytes), 0, bytes); }
+#define ZEROED(type, count) ((type *)zeroed((count) * sizeof(type)))
 
 static void free_slabs(Slab **newest) {
     for (Slab *own; (own = *newest); free(own)) *newest = own->older;
@@ -66,8 +67,10 @@ typedef struct {
     int count, room;
 } List;
 
+/* The list may grow meanwhile. */
 #define EACH(item, list)                                                                           \
-    for (Id item##_n = 0, item; item##_n < (list).count && (item = (list).at[item##_n], 1); item##_n++)
+    for (Id item##_n = 0, item; item##_n < (list).count && (item = (list).at[item##_n], 1);          \
+         item##_n++)
 
 /* Leaves the items for which the condition holds. */
 #define KEEP(item, list, condition)                                                                \
@@ -87,7 +90,9 @@ static inline void push(List *list, Id item) {
     list->at[list->count++] = item;
 }
 
-static void extend(List *list, List more) { EACH(item, more) push(list, item); }
+static void extend(List *list, List more) {
+    EACH(item, more) push(list, item);
+}
 
 static inline int position(List list, Id wanted) {
     for (int n = 0; n < list.count; n++)

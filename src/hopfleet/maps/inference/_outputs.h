@@ -13,7 +13,7 @@ typedef struct {
     Id number; /* of the pair */
     int is_masked, is_published;
     const Subject *subject;
-    Id *clear; /* for `may_cross` */
+    Id *clear;               /* for `may_cross` */
     Column offsets, letters; /* of the addresses' texts */
     Output *out[MOST_OUTPUTS];
 } Call;

@@ -5,7 +5,7 @@ enum { LEAST_TURNS = 4 }; /* at which one address stands in a path, for that to 
 
 typedef struct {
     Cells cells;
-    List branches; /* the sightings of further addresses, in order */
+    List branches;    /* the sightings of further addresses, in order */
     Columns measured; /* the vantage got all its addresses, or its silence, toward the prefix */
     Columns placed;   /* silent ones whose distance the vantage's own results show */
     Columns doubted;  /* unknown ones that a link has as silent */
@@ -73,15 +73,16 @@ static void keep_one_turn(const Index *ix, Cells *cells) {
         int earlier = 0, turns = 0;
         for (int column = 0; column < cells->length; column++)
             if (cells->at[column] == cells->at[again]) turns++, earlier += column < again;
-        if (!earlier || turns < LEAST_TURNS || is_shown_for_a_stand_in(ix, cells->at[again])) continue;
+        if (!earlier || turns < LEAST_TURNS || is_shown_for_a_stand_in(ix, cells->at[again]))
+            continue;
         cut(cells, again);
         append(cells, UNKNOWN);
     }
 }
 
 /* Fits the cells to the pair's own replies, up to the `furthest` hop that counts. */
-static void heed(const Pair *p, const Graph *graph, const Results *own, int furthest, bool is_traced,
-                 Cells *cells) {
+static void heed(const Pair *p, const Graph *graph, const Results *own, int furthest,
+                 bool is_traced, Cells *cells) {
     if (goes_on(p, graph, cells, own->heard)) append(cells, UNKNOWN);
     fill_in(cells, own->heard);
     /* A longer way to a listed router is no known flow's, so its reply cannot join the list. Behind
@@ -128,9 +129,10 @@ static Path infer(const Pair *p, const Cells *spine, const Graph *graph, bool is
     Results results[3] = {listen_toward(p, p->own), listen_toward(p, p->tree)};
     Results *own = &(Results){results[OWN].heard, results[OWN].vague};
     List branches = {0}, extra = {0};
-    /* A loop's replies may be from past the first turn, and the first release's paths are one flow. */
+    /* A loop's replies may be from a later turn, and the first release's paths are one flow. */
     int furthest = p->loops || !has_branches(p->ix) ? 0 : furthest_hop(own->heard);
-    bool is_traced = follow_trace(p, cells, is_published), is_whole = is_traced && came_to_its_end(p);
+    bool is_traced = follow_trace(p, cells, is_published);
+    bool is_whole = is_traced && came_to_its_end(p);
     if (passes(cells, SILENT) || has_gap(graph)) place_silences(p, graph, results);
     if (is_traced) {
         own->heard = of_this_flow(graph, cells, is_whole, own->heard);

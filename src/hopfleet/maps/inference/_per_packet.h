@@ -50,7 +50,8 @@ static List scattered(const Pair *p) {
     walk(&tree, &spine);
     ANSWERING(column, &spine) {
         push(&passed, node_of(ix, spine.at[column]));
-        if (has(&ix->onward_key, p->tree, spine.at[column])) push(&tail, node_of(ix, spine.at[column]));
+        if (has(&ix->onward_key, p->tree, spine.at[column]))
+            push(&tail, node_of(ix, spine.at[column]));
     }
     int graft = graft_of(ix, &spine, p->tree), furthest = 0;
     EACH(met, heard) {
@@ -60,7 +61,8 @@ static List scattered(const Pair *p) {
         enter(&senders, LOW(met));
     }
     /* Whatever it met nearer than a router of the tail's own is on the way there. Longer branches
-       put a router at later hops too, and shorter ones put those after the graft at earlier hops. */
+       put a router at later hops too, and shorter ones put those after the graft at earlier hops.
+     */
     EACH(met, heard)
         if ((graft < WIDTH && HIGH(met) <= graft) || HIGH(met) < furthest) enter(&shared, LOW(met));
     List past = past_graft(p);

@@ -12,13 +12,13 @@ static inline Columns just(int column) { return (Columns)1 << column; }
 static inline Columns span(int start, int stop) { return just(stop) - just(start); }
 
 typedef struct {
-    List heard;     /* the sightings that fix a responder's distance, each once, the furthest first */
+    List heard;     /* the sightings that fix a distance, the furthest first */
     List vague;     /* the other sightings */
     Columns placed; /* some flow surely meets a silent router there */
     Columns missed; /* a probe drew nothing there, though its flow may have ended before */
 } Results;
 
-enum { OWN, TREE, BASE }; /* the prefix itself, the one that its tree was traced to, and the base's */
+enum { OWN, TREE, BASE }; /* the prefix, and those that its trees were traced to */
 
 /* An Unreachable fixes no distance: it comes back for every hop limit from the responder's on. Nor
    does a reply from the probe's own target, which names no branch. */
@@ -33,7 +33,7 @@ static Results listen_toward(const Pair *p, Id prefix) {
         if (holds(senders, address)) continue;
         push(&senders, address);
         bool fixes = outcome_of(key) == TIME_EXCEEDED;
-        if (fixes && ix->stand_ins_address.length) /* flows vary the last two bytes of their target */
+        if (fixes && ix->stand_ins_address.length) /* flows vary their target's last two bytes */
             fixes = memcmp(bytes_at(&ix->addresses_address, address),
                            bytes_at(&ix->prefixes_address, prefix), 14);
         push(fixes ? &results.heard : &results.vague, KEY(hop_of(key) - 1, address));
@@ -95,14 +95,16 @@ static void place_silences(const Pair *p, const Graph *graph, Results results[3]
         }
         if (!ix->entrances_least_gap.length || toward[n] == NONE) continue;
         EACH(sighting, results[n].heard)
-            if (n != BASE || holds(graph->nodes, node_of(ix, LOW(sighting)))) push(&shared, sighting);
+            if (n != BASE || holds(graph->nodes, node_of(ix, LOW(sighting))))
+                push(&shared, sighting);
         results[n].placed |= silences_around(p, n == BASE ? shared : results[n].heard, n == BASE);
     }
 }
 
-/* Whether the pair's probes that went unanswered there may have been past the end of their flows. */
+/* Whether the pair's unanswered probes there may have been past the end of their flows. */
 static bool is_dead_end(const Pair *p, int column) {
-    return find(&p->ix->dead_ends_key, reply_key(p->own, p->vantage, column + 1, UNANSWERED)) != NONE;
+    return find(&p->ix->dead_ends_key, reply_key(p->own, p->vantage, column + 1, UNANSWERED)) !=
+           NONE;
 }
 
 /* Whether the pair itself met a silent router there, and no other answered in its place. */

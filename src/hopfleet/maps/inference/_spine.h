@@ -40,7 +40,8 @@ static void go_back(const Index *ix, Cells *cells, Id row) {
     for (int column = cells->length - 1; row != NONE && column > 0;
          row = at(&ix->approaches_previous, row)) {
         Id near = at(&ix->approaches_near, row);
-        for (int gap = at(&ix->approaches_gap, row); gap && column; gap--) cells->at[--column] = SILENT;
+        for (int gap = at(&ix->approaches_gap, row); gap && column; gap--)
+            cells->at[--column] = SILENT;
         if (column-- && near != NONE) cells->at[column] = near;
     }
 }
@@ -49,7 +50,7 @@ static void go_back(const Index *ix, Cells *cells, Id row) {
 static void go_on(const Pair *p, Cells *cells, Id row) {
     for (; row != NONE; row = at(&p->ix->onward_next, row)) {
         Id far = at(&p->ix->onward_far, row), column = cells->length + at(&p->ix->onward_gap, row);
-        /* Coming round again ends a prefix that loops. Elsewhere the steps contradict each other. */
+        /* Coming round again ends a prefix that loops. Elsewhere the steps disagree. */
         bool is_again = passes(cells, far);
         if (far == NONE || (is_again && p->loops)) return;
         if (is_again || column >= MAX_HOP_LIMIT) break;
@@ -103,7 +104,8 @@ static bool was_taken(const Pair *p, Id node, Id arc) {
    were seen to leave that way. Only the widest such detour is cut. */
 static void cut_detour(const Pair *p, Cells *cells) {
     int columns[WIDTH], nodes[WIDTH], count = 0, start = 0, stop = 1;
-    ANSWERING(column, cells) columns[count] = column, nodes[count++] = node_of(p->ix, cells->at[column]);
+    ANSWERING(column, cells)
+        columns[count] = column, nodes[count++] = node_of(p->ix, cells->at[column]);
     for (int first = 0; first + 2 < count; first++) {
         int again = first + 1, gap = columns[again] - columns[first] - 1;
         while (again < count && nodes[again] != nodes[first]) again++;

@@ -91,7 +91,7 @@ static void refute(Growth *g, List taken) {
         List twins = {0};
         add_twins(g, HIGH(move), row, &twins);
         EACH(twin, twins) g->is_refuted[row] &= HIGH(twin) != g->arc[row];
-        /* A reply from an address with several ways in is no step, but may have come by this one. */
+        /* A reply from an address with several ways in is no step, but may be by this one. */
         g->is_refuted[row] &= !for_tree_or_base(g->p, &g->p->ix->responders_key, g->address[row]);
     }
 }
