@@ -69,7 +69,7 @@ class Comparison:
         self._differences: list[Difference] = []
         self._foreign: dict[tuple[Place, Answer], Difference] = {}
         self._passed: list[_Cohort] = []
-        self._screens: list[Task[None]] = []
+        self._screens: list[Task[None] | Task[bool]] = []
         self._ready = tracer.tasks.spawn(self._find_last_hops()) if part is Part.INNER else None
 
     async def strangers(self, ends: Mapping[int, End]) -> _Found:
@@ -249,9 +249,8 @@ class Comparison:
         sharing = Counter(test.place.likely[0].node for test in tests)
 
         def cost(test: Test) -> float:
-            price = max(each.node.price for each in test.place.likely)
             flows = test.flows if test.place.branches else 1
-            return sharing[test.place.likely[0].node] * (price * flows) ** 2
+            return sharing[test.place.likely[0].node] * (test.place.price * flows) ** 2
 
         weights = [1 / cost(test) for test in tests]
         return self._tracer.random.choices(tests, weights, k=count) if tests else []

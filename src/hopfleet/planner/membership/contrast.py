@@ -23,6 +23,7 @@ from hopfleet.planner.tree import Tree
 from hopfleet.planner.walk import Walk
 
 FIRST_FLOWS = 1, 2, 4  # in turn, which explain most unusual answers
+WIDE = 2  # new answers among those, which show a balancer that is not yet known
 PAIRED_FLOWS = 6, 10, 24  # in turn, for every two branches; they show one with a third of the flows
 REPEATS = 9  # that all fall to one side by a chance of 1 in 512
 LEAST_CREDIT = 4_000  # probes, which tell a few dozen classes apart
@@ -50,7 +51,7 @@ class Contrast:
         self.mending: Group | None = None  # walks that add what the leader meets to its tree
         self._tracer, self._tree, self._panel = tracer, tree, panel
         self._credit = LEAST_CREDIT + PREFIX_PROBES * prefixes
-        self._sought: dict[tuple[Place, Answer], Task[None]] = {}
+        self._sought: dict[tuple[Place, Answer], Task[bool]] = {}
 
     def hear(self, place: Place, flow: Flow) -> Answer:
         tracer, tree = self._tracer, self._tree
@@ -91,8 +92,8 @@ class Contrast:
             if not place.lacking(met) or (not place.branches and self._unusual(place, met)):
                 break
             met += await self.ask(prefix, place, flows * max(len(place.branches), 1))
-        await self.seek(place, met)
-        return not place.lacking(met)
+        is_wide = await self.seek(place, met)
+        return is_wide or not place.lacking(met)
 
     async def test_for(self, prefix: int, place: Place, *, loops: bool) -> Test | None:
         """One that tells the prefix from the leader, if they differ here. A prefix that `loops`
@@ -124,8 +125,7 @@ class Contrast:
             elif extras or lacks or (lacked and place.branches):
                 continue
             else:
-                place.is_vain = place.usual.isdisjoint(own) and not place.usual.isdisjoint([None])
-                place.is_vain |= not foreign and place.usual.isdisjoint(own)
+                place.is_vain |= place.usual.isdisjoint(own)
                 return None
             self._part(own, theirs)
             return Test(at, {*foreign}, flows_to_meet(lacks, own.total()))
@@ -153,20 +153,26 @@ class Contrast:
     def _unusual(self, place: Place, met: Iterable[Answer]) -> list[Answer]:
         return [k for k in met if k and k not in place.usual and k is not self._tracer.graph.end]
 
-    async def seek(self, place: Place, met: Collection[Answer]) -> None:
-        """Look for a new answer toward the leader, once for all prefixes that got it."""
+    async def seek(self, place: Place, met: Collection[Answer]) -> bool:
+        """Look for a new answer toward the leader, once for all prefixes that got it. True if the
+        leader gets so many other new ones that this says nothing yet."""
 
-        async def seek(answer: Answer) -> None:
+        async def seek(answer: Answer) -> bool:
             if answer in self._tree.answered:
                 self._panel.update(place)
+            known = len(place.usual)
             for flows in FIRST_FLOWS:
-                if answer not in place.usual:
+                if answer not in place.usual and len(place.usual) < known + WIDE:
                     await self._sample(self._tree.prefix, place, flows)
+            if is_wide := len(place.usual) >= known + WIDE:
+                del self._sought[place, answer]
+            return is_wide
 
-        if not place.branches and place.lacking(met) and (unusual := self._unusual(place, met)):
-            if (key := (place, unusual[0])) not in self._sought:
-                self._sought[key] = self._tracer.tasks.spawn(seek(unusual[0]))
-            await self._sought[key]
+        if place.branches or not (place.lacking(met) and (unusual := self._unusual(place, met))):
+            return False
+        if (key := (place, unusual[0])) not in self._sought:
+            self._sought[key] = self._tracer.tasks.spawn(seek(unusual[0]))
+        return await self._sought[key]
 
     async def _mend(self, flow: Flow) -> None:
         tracer = self._tracer

@@ -59,6 +59,15 @@ class Place:
     def routers(self) -> Footprint:
         return [(each.address, 0.9 / len(self.likely)) for each in self.likely]
 
+    @property
+    def price(self) -> float:
+        return max([each.node.price for each in self.likely])
+
+    @property
+    def worth(self) -> float:
+        """A later hop vouches for more of the way."""
+        return (self.hop - constants.OWN_HOPS) * (not self.is_vain) / self.price**2
+
     def lacking(self, met: Collection[Answer]) -> list[set[Answer]]:
         return [each for each in self.branches or [self.usual] if each.isdisjoint(met)]
 
@@ -71,6 +80,7 @@ class _Paths:
         self.spine: dict[Arc, int] = {}  # with the hop that each leads to
         self.forks: dict[_Fork, tuple[list[Arc], int]] = {}
         self._layers: defaultdict[int, list[Arc]] = defaultdict(list)
+        self._nearest: dict[Node, int] = {}
         start = node = tracer.graph.vantages[vantage].node
         hop = 0
         while (arcs := self._onward(node)) and arcs[0] not in self.spine:
@@ -83,9 +93,12 @@ class _Paths:
                 self.forks.setdefault(frozenset(k.far for k in direct), (direct, hop + 1))
             for arc in arcs:
                 self._layers[at := hop + arc.length].append(arc)
+                self._nearest[arc.far] = min(at, self._nearest.get(arc.far, at))
                 if (arc.far, at) not in seen and at < constants.LONGEST_PATH:
                     seen.add((arc.far, at))
                     queue.append((arc.far, at))
+        ends = (hop for node, hop in self._nearest.items() if tree.ends_at(node))
+        self._shortest = min(ends, default=constants.LONGEST_PATH)
 
     def place(self, hop: int, first: Interface, fork: Sequence[Arc] = ()) -> Place:
         layer = self._layers[hop]
@@ -101,6 +114,8 @@ class _Paths:
         for at in range(max(hop - arc.length, constants.OWN_HOPS) + 1, hop):
             if not self._layers[at]:
                 yield Place(self._vantage, at, [far], {None}, beyond=hop)
+        if hop > self._shortest:  # some flows have ended, and would draw a silence or a refusal
+            hop = self._nearest.get(arc.far, hop)
         if hop > constants.OWN_HOPS:
             yield self.place(hop, far)
 
@@ -255,13 +270,12 @@ class Panel:
         return self._tracer.allows(self._tree, STEP, at) * self._allowance.replies_each(at.address)
 
     def _shares(self, each: float) -> Array:
-        """Of its vantage's probes, for each place. A later hop vouches for more of the way. What a
-        router cannot take goes to the others, or is not sent."""
+        """Of its vantage's probes, for each place. What a router cannot take goes to the others,
+        or is not sent."""
         owners, routers = np.array(self._owners), np.array(self._numbers)
         ats = [at for _, at in self._routers.values()]
         room = np.array([*map(self._room, ats)]) * (owners[-1] + 1) / each
-        hops = np.array([(k.hop - constants.OWN_HOPS) * (not k.is_vain) for k in self._places])
-        shares: Array = hops / np.array([at.node.price for at in ats])[routers]
+        shares = np.array([place.worth for place in self._places])
         for _ in range(MOST_FILLINGS):
             shares /= np.bincount(owners, shares)[owners] + 1e-12
             cuts = np.minimum((room + 1e-18) / (np.bincount(routers, shares) + 1e-18), 1)
