@@ -57,14 +57,15 @@ class Contrast:
         tracer, tree = self._tracer, self._tree
         if not (reply := tracer.hear(flow, flow.results[place.hop])):
             return None
-        if self._panel.is_past(reply) and reply not in place.usual:
+        is_leader = flow.prefix == tree.prefix
+        if is_leader and self.mending and not place.is_mended:
+            place.is_mended = reply.node not in [each.node for each in place.likely]
+            if place.is_mended:
+                self.mending.start(self._mend(flow))
+        if self._panel.is_past(reply):
             return tracer.graph.end
         note_reply(tracer, tree, flow, place.hop, reply)
-        if flow.prefix == tree.prefix and reply not in place.usual:
-            known = (each.node for each in (*place.likely, *place.usual) if each)
-            if self.mending and not place.is_mended and reply.node not in known:
-                place.is_mended = True
-                self.mending.start(self._mend(flow))
+        if is_leader and reply not in place.usual:
             self._panel.admit(place, reply)
         return reply
 

@@ -30,10 +30,10 @@ class Part(Enum):
 EFFORT = {Part.OUTER: (2.5, 64, 8), Part.FORKS: (0, 0, 0), Part.INNER: (0.5, 32, 3)}
 # A probe on every step and branch leaves no doubt. That is worth twice a block's allowance, for a
 # tree that has no more than so many.
-MOST_STEPS, MOST_BRANCHES = 30, 16
+MOST_STEPS, MOST_FORKS = 30, 3
 PROBES_A_VANTAGE = 8  # at least, which pays for working out its paths
 FEWEST_VANTAGES = 12  # and all that the other parts get, whose routers most vantages share
-FORK_FLOWS = 0.2  # for each prefix of a large block, which shows a class that lacks a branch
+FORK_FLOWS = 0.05  # for each prefix of a large block, which shows a class that lacks a branch
 MOST_FILLINGS = 20  # turns in which full routers hand their excess to the others
 
 Answer: TypeAlias = Interface | None
@@ -98,7 +98,8 @@ class _Paths:
                     seen.add((arc.far, at))
                     queue.append((arc.far, at))
         ends = (hop for node, hop in self._nearest.items() if tree.ends_at(node))
-        self._shortest = min(ends, default=constants.LONGEST_PATH)
+        self.shortest = min(ends, default=constants.LONGEST_PATH)
+        self.are_even = len(seen) == len(self._nearest) + 1
 
     def place(self, hop: int, first: Interface, fork: Sequence[Arc] = ()) -> Place:
         layer = self._layers[hop]
@@ -114,7 +115,7 @@ class _Paths:
         for at in range(max(hop - arc.length, constants.OWN_HOPS) + 1, hop):
             if not self._layers[at]:
                 yield Place(self._vantage, at, [far], {None}, beyond=hop)
-        if hop > self._shortest:  # some flows have ended, and would draw a silence or a refusal
+        if hop > self.shortest:  # some flows have ended, and would draw a silence or a refusal
             hop = self._nearest.get(arc.far, hop)
         if hop > constants.OWN_HOPS:
             yield self.place(hop, far)
@@ -181,6 +182,7 @@ class Panel:
                 for n, place in enumerate(paths.along(arc)):
                     key = (at := place.likely[0]).node, bool(place.beyond)
                     self._numbers.append(self._routers.setdefault(key, (len(self._routers), at))[0])
+                    place.usual -= {k for k in place.usual if k and self.is_past(k)}
                     self._places.append(place)
                     self._owners.append(owner)
                     self._steps.setdefault((at, bool(place.beyond) * (n + 1)), []).append(place)
@@ -193,7 +195,10 @@ class Panel:
     def at(self, vantage: int, hop: int, likely: Interface) -> Place:
         if (vantage, hop) not in self._given:
             self._tree.refresh()
-            self._given[vantage, hop] = _Paths(self._tracer, self._tree, vantage).place(hop, likely)
+            paths = _Paths(self._tracer, self._tree, vantage)
+            place = self._given[vantage, hop] = paths.place(hop, likely)
+            # Branches of unequal length add up in more ways than a tree has seen.
+            place.is_vain = hop > paths.shortest and not paths.are_even
         return self._given[vantage, hop]
 
     def admit(self, place: Place, answer: Interface) -> None:
@@ -206,7 +211,8 @@ class Panel:
         """A search may have found more branches."""
         self._tree.refresh()
         paths = _Paths(self._tracer, self._tree, place.vantage)
-        place.usual |= paths.place(place.hop, place.likely[0]).usual
+        usual = paths.place(place.hop, place.likely[0]).usual
+        place.usual.update(each for each in usual if each and not self.is_past(each))
 
     @property
     def last(self) -> Place | None:
@@ -252,13 +258,13 @@ class Panel:
             yield from ((prefix, place) for prefix in random.sample(prefixes, count))
 
     def sample(self, count: int) -> list[Place]:
-        shares = self._shares(self._each).tolist() if self._places else []
+        shares = self._shares(1).tolist() if self._places else []
         drawn = self._tracer.random.choices(self._places, shares, k=count) if any(shares) else []
         return list(dict.fromkeys(drawn))
 
     @property
     def _covers_forks(self) -> bool:
-        return self._width <= min(self._allowance.each / 2, MOST_BRANCHES)
+        return len(self._passers) <= MOST_FORKS and 2 * self._width <= self._allowance.each
 
     def _has(self, arc: Arc) -> bool:
         tree = self._tree
