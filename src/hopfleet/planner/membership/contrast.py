@@ -65,8 +65,13 @@ class Contrast:
         if self._panel.is_past(reply):
             return tracer.graph.end
         note_reply(tracer, tree, flow, place.hop, reply)
-        if is_leader and reply not in place.usual:
-            self._panel.admit(place, reply)
+        if reply not in place.usual:
+            if (turn := place.hop - (place.nearest or {}).get(reply.node, place.hop)) > 1:
+                # A longer branch, or a passing loop. One more turn lets the rechecks see which.
+                footprint = [(reply.address, constants.UNLIKELY)]
+                tracer.prober.probe(flow, place.hop + turn, footprint, (STEP, "turn"))
+            if is_leader:
+                self._panel.admit(place, reply)
         return reply
 
     async def ask(self, prefix: int, place: Place, flows: int) -> list[Answer]:

@@ -1,7 +1,7 @@
 """Where prefixes are compared with a tree: at *places*, each a vantage and a hop on its paths."""
 
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from enum import Enum, auto
 from typing import TypeAlias
@@ -47,6 +47,7 @@ class Place:
     likely: Sequence[Interface]  # to answer, the likeliest first; or else to follow the silence
     usual: set[Answer]  # by the tree, or by its leader's flows
     branches: Sequence[set[Answer]] = ()  # a member meets each; without any, one usual answer
+    nearest: Mapping[Node, int] | None = None  # the hop of each router on the vantage's paths
     beyond: int = 0  # of a silent hop: the next that answers
     is_vain: bool = False  # its answers have told nothing
     is_mended: bool = False
@@ -106,7 +107,8 @@ class _Paths:
         likely = {first.node: first} | {arc.far: arc.links[0].far for arc in layer}
         usual = set[Answer]().union(*map(self._answers, layer))
         branches = [*filter(None, map(self._answers, fork))]
-        return Place(self._vantage, hop, [*likely.values()][: constants.FOOTPRINT], usual, branches)
+        routers = [*likely.values()][: constants.FOOTPRINT]
+        return Place(self._vantage, hop, routers, usual, branches, self._nearest)
 
     def along(self, arc: Arc) -> Iterator[Place]:
         """A router may answer for another prefix at a silent hop, and the next hop not show it.

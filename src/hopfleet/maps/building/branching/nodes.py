@@ -63,6 +63,7 @@ def find_nodes(index: ix.Index, identity: Array, ends: Array, views: Array) -> A
     telling &= ~np.isin(after, _sole_ties(*wiring, len(identity)))
     after, a, b = after[telling], a[telling], b[telling]
     is_ingress = varies(generous, views)[after]  # it is neither a loopback nor a face
+    is_ingress &= ~_may_be_exchange(index, near, far)[after]
     router = _joined(kinds.router, a[is_ingress], b[is_ingress])
     generous = _joined(generous, np.arange(len(router)), identity)
     alike = _alike(router[near], far, generous, (gap == 0) & np.isin(far, after))
@@ -111,6 +112,13 @@ def _is_shared(index: ix.Index, far: Array, shared: Array) -> Array:
         | (np.bincount(subnet, is_shared) > LAN_SHARE * np.bincount(subnet, joins))[subnet]
     )
     return found
+
+
+def _may_be_exchange(index: ix.Index, near: Array, far: Array) -> Array:
+    """For each address: whether no link stays inside its /48. An exchange's holds only its LAN,
+    which a path crosses once."""
+    network = np.unique(strings(octets(index.addresses.address)[:, :6]), return_inverse=True)[1]
+    return ~np.isin(network, network[near][network[near] == network[far]])
 
 
 def _may_be_egress(index: ix.Index, identity: Array, near: Array, far: Array) -> Array:
