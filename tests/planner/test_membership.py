@@ -11,6 +11,7 @@ from hopfleet.planner.census import End
 from hopfleet.planner.grafting import Border
 from hopfleet.planner.membership import Comparison, Part, Table
 from hopfleet.planner.membership.contrast import MISSED, flows_to_meet
+from hopfleet.planner.search import Search
 from hopfleet.planner.spanning import Spanning
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Destination, Evidence, Tree
@@ -35,7 +36,7 @@ class Block:
         self.prober = prober = InstantProber(answer, vantages)
         self.tracer = tracer = Tracer(prober, Sketch(job or prefixes, vantages).job, Random(seed))
         goal = tracer.graph.interface(address("z"))
-        tree = Tree(tracer.graph, Destination(0, 0.01, prefixes=prefixes), 0, goal)
+        self.tree = tree = Tree(tracer.graph, Destination(0, 0.01, prefixes=prefixes), 0, goal)
         prober.run(Spanning(tracer).span(tree, list(range(vantages))))
         Border(tree)
         ways = (way(tracer.flows.steady(0, prefix, 0)).split() for prefix in range(prefixes))
@@ -114,6 +115,15 @@ def test_a_large_class_is_told_apart_at_many_routers_and_few_hot_ones():
     assert len(block.prober.sent) < 5 * 4_000
 
 
+def test_a_large_class_that_lacks_a_branch_is_told_apart():
+    def way(flow):
+        return f"a b p{draw(flow, 2) * (flow.prefix % 4 != 1)} in agg z"
+
+    block = Block(way, Part.FORKS, prefixes=2_000)
+    block.prober.run(Search(block.tracer, block.tree).run())
+    assert len({*block.strangers()} ^ {*range(1, 2_000, 4)}) < 5
+
+
 def test_no_division_goes_on_through_the_hottest_router():
     block = Block(lambda flow: f"a b {'pq'[flow.prefix % 2]} in agg z", prefixes=2_000)
     assert len(block.strangers(range(100))) == 50
@@ -125,7 +135,7 @@ def test_no_division_goes_on_through_the_hottest_router():
 def test_one_stranger_does_not_cost_every_prefix_a_probe():
     def probes(odd):
         block = Block(lambda flow: ENGINEERED if flow.prefix == odd else USUAL, prefixes=4_000)
-        block.tracer.allowance(block.comparison._tree.destination).replies_each = lambda _: 1
+        block.tracer.allowance(block.tree.destination).replies_each = lambda _: 1
         found = [block.strangers(range(first, first + 200)) for first in range(0, 4_000, 200)]
         assert found[0] == [odd] * bool(odd)
         return len(block.prober.sent)
