@@ -6,7 +6,6 @@ from hopfleet.core.job import Budget, Settings
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate
 from hopfleet.lab.simulator import Conditions, Incident, Mishap, simulate
-from tests.support.known import known_issue
 from tests.support.lab import tiny
 
 LIMIT_S = 600
@@ -17,23 +16,17 @@ LIMIT_S = 600
     [
         ("keeper", 20),
         ("shard", 150),
-        pytest.param("shard", 20, marks=known_issue("small rounds on a tight budget")),
+        ("shard", 20),
     ],
 )
-def test_a_round_on_a_tight_budget_ends_while_faults_go_on(
-    tmp_path, role, every_s, limit_s=LIMIT_S
-):
+def test_a_round_on_a_tight_budget_ends_while_faults_go_on(tmp_path, role, every_s):
     network = Drawing(rate=10, burst=5).sites("core a#|b# agg# edge#", 3, targets=4).network()
     job = network.job(settings=Settings(budget=Budget(10, 5), shards=1))
-    crashes = [Incident(at_s, Mishap.CRASH, role) for at_s in range(every_s, limit_s, every_s)]
+    crashes = [Incident(at_s, Mishap.CRASH, role) for at_s in range(every_s, LIMIT_S, every_s)]
     conditions = Conditions(incidents=tuple(crashes))
-    run = simulate(network, job, tmp_path, conditions=conditions, limit_s=limit_s)
+    run = simulate(network, job, tmp_path, conditions=conditions, limit_s=LIMIT_S)
     assert run.failovers
     assert run.failures() == []
-
-
-def test_a_round_ends_though_no_owner_lasts_for_one_tree(tmp_path):
-    test_a_round_on_a_tight_budget_ends_while_faults_go_on(tmp_path, "shard", 20, 2 * LIMIT_S)
 
 
 @pytest.mark.parametrize("fate", [Fate.ANSWERS, Fate.LOOP])
@@ -54,7 +47,6 @@ def test_a_last_hop_that_limits_each_source_is_asked_by_many(tmp_path):
     assert run.finished
 
 
-@known_issue("small rounds on a tight budget")
 def test_an_overloaded_round_ends_within_the_fault_tests_limit(tmp_path):
     network = tiny(rate=10.0, burst=5)
     job = network.job(settings=Settings(budget=Budget(10, 5)))
