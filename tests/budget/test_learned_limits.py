@@ -174,8 +174,8 @@ def test_where_routers_are_tight_another_drops_few_and_a_fast_one_earns_its_shar
 
     answers, asked = limited(Kind.TOTAL, 10, 5), []
     assert ask(20, answers, wary()) == {Kind.TOTAL: 10} and answers.drops <= 8
-    ask(20, lambda at, *_: not asked.append(at), wary())
-    assert sum(at < 2 for at in asked) < 30 and sum(15 < at < 17 for at in asked) > 90
+    ask(30, lambda at, *_: not asked.append(at), wary())
+    assert sum(at < 2 for at in asked) < 30 and sum(25 < at < 27 for at in asked) > 90
 
 
 def test_a_router_in_the_place_of_tight_ones_is_not_slowed():

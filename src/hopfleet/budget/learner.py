@@ -17,7 +17,7 @@ from hopfleet.core.findings import LimitRow
 
 FITTED_REPLIES = 512  # of a router, by which its misses are judged
 REST_S, FIRST_REST = 1.0, 8  # after so many misses; each further rest takes twice as many
-MISS_SLOTS = 5  # that a miss costs a router once any has a limit, so that a flood slows at once
+SETBACK = 20  # of the replies by which a router earns its share where some are tight, for a miss
 RESTORED_PATIENCE = 200  # at least
 SHARED = 1.6  # times one's share, for all pieces with one limit that may be one router
 ODDS_NATS = 4.0  # by which a limit that other routers have must be likelier than not
@@ -69,8 +69,9 @@ class Learner:
         due = {self._router(self._again.pop()): None} if self._again else {}
         for miss in misses:
             self._missed[(router := self._router(miss[0])).identity] += 1
-            if self._limits and not (router.name or router.limits):
-                router.owe(MISS_SLOTS * router.slot_s, self._routers.now)
+            if self._limits and router.pushed:
+                router.pushed = max(router.pushed - SETBACK, 0)
+                self._routers.review(router)
             if self._misses.add(miss):
                 due[router] = None
         for router in due:

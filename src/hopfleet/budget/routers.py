@@ -34,7 +34,7 @@ REVIEW_GROWTH, LEAST_REVIEW_STEP = 0.05, 3  # of its load, after which its rate 
 LEARNED_BURST, LEARNED_BURST_S, LEARNED_NATS = 2, 0.09, 4.0
 # Where some routers have proved tight, so may any. Each then starts at the commonest limit, and
 # earns its whole share by so many replies with probes waiting. A tight one drops only a few.
-WARY_PART, PUSHED_REPLIES, WARY_STEP = 0.2, 250, 20
+WARY_PART, PUSHED_REPLIES, WARY_STEP = 0.2, 600, 20
 
 
 class Router(Account):
