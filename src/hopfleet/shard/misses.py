@@ -4,13 +4,13 @@ A miss is sure if its *twin*, a probe of the same flow that ends at the same rou
 The planner has no use for most twins, so some are sent from here.
 """
 
-import heapq
 from collections import defaultdict
 from dataclasses import replace
 
 from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.bookings import ALIAS, BEYOND, LIVE
 from hopfleet.core.probes import Outcome, Result, distance_of
+from hopfleet.shard.agenda import Agenda
 from hopfleet.shard.booker import Booker
 from hopfleet.shard.gauges import Gauges
 from hopfleet.shard.outlook import Outlook
@@ -29,7 +29,7 @@ class Misses:
         self.twins: list[Request] = []  # for the dispatcher to take
         self._vain: defaultdict[Address, float] = defaultdict(float)  # twins, by identity
         self._nameless: dict[tuple[int, int], Address] = {}  # by vantage and hop; in no footprint
-        self._due: list[tuple[float, int, Result | None]] = []  # a heap, with each earlier twin
+        self._due: Agenda[tuple[int, Result | None]] = Agenda()  # ids, with each earlier twin
         # In two generations, by the last one's id: the silences in a row at one hop of a flow.
         self._open: tuple[dict[int, list[Request]], dict[int, list[Request]]] = ({}, {})
         self._answered: tuple[dict[int, Result], dict[int, Result]] = ({}, {})  # their twins
@@ -38,8 +38,7 @@ class Misses:
         self._open, self._answered = ({}, self._open[0]), ({}, self._answered[0])
 
     def tick(self, now: float) -> None:
-        while self._due and self._due[0][0] < now:
-            _, probe_id, twin = heapq.heappop(self._due)
+        for probe_id, twin in self._due.take_due(now):
             if silences := self._open[0].get(probe_id) or self._open[1].get(probe_id):
                 request = silences[-1]
                 results = [twin] if twin and twin.responder else request.flow.results.values()
@@ -64,7 +63,7 @@ class Misses:
             if twin and twin.responder:
                 self._answered[0][result.id] = twin
             self._open[0][result.id] = [*(self.forget(twin.id) if twin else ()), request]
-            heapq.heappush(self._due, (request.slot + REFILL_S, result.id, twin))
+            self._due.add(request.slot + REFILL_S, (result.id, twin))
         elif _is_refusal(result):
             for other in request.flow.results.values():
                 if not other.responder and _ends_alike(result, other.hop_limit):

@@ -1,6 +1,5 @@
 """What results tell the calendar: who answered, and from how far."""
 
-import heapq
 from collections import Counter
 
 from msgspec import structs
@@ -9,6 +8,7 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import ALIAS, COPY, LATE_S, NO_CLAIM, shadow
 from hopfleet.core.probes import ADDRESS_UNREACHABLE, Outcome, Result
 from hopfleet.planner.probing import Flow
+from hopfleet.shard.agenda import Agenda
 from hopfleet.shard.booker import Booker
 from hopfleet.shard.discovery import DISCOVERY_S, Discovery
 from hopfleet.shard.gauges import Gauges
@@ -30,23 +30,22 @@ class Witness:
         self._misses = Misses(booker, gauges, outlook)
         self.repeats = self._misses.twins  # for the dispatcher to take
         self._forget_at, self._shadows = now, Shadows()
-        self._silent: list[tuple[float, int, bool, Request]] = []  # a heap, by when each is due
+        self._silent: Agenda[tuple[int, bool, Request]] = Agenda()
         self._unanswered: tuple[dict[int, Request], dict[int, Request]] = ({}, {})
         self._unnamed: Counter[tuple[Address, int]] = Counter()  # replies, by router and time
         self._answered_late: set[int] = set()
 
     def tick(self, now: float) -> None:
         self._misses.tick(now)
-        while self._silent and self._silent[0][0] < now:
-            _, probe_id, is_new, request = heapq.heappop(self._silent)
+        for probe_id, is_new, request in self._silent.take_due(now):
             if probe_id in self._answered_late:
                 continue
             if not self._tell_silence(request, now, is_new):
-                heapq.heappush(self._silent, (now + LATE_S, probe_id, False, request))
+                self._silent.add(now + LATE_S, (probe_id, False, request))
         if now >= self._forget_at:
             self._forget_at = now + MEMORY_S
             self._unanswered = ({}, self._unanswered[0])
-            self._answered_late.intersection_update(each[1] for each in self._silent)
+            self._answered_late.intersection_update(each[0] for each in self._silent)
             self._unnamed.clear()
             self._misses.fade()
             self._shadows.fade()
@@ -62,9 +61,7 @@ class Witness:
             self._unanswered[0][result.id] = request
             # A late error takes as long to get here as this result did.
             due = now + max(DISCOVERY_S - max(request.wait_s - self._gauges.wait_s, 0), 0)
-            heapq.heappush(
-                self._silent, (max(due, request.slot + LATE_S), result.id, True, request)
-            )
+            self._silent.add(max(due, request.slot + LATE_S), (result.id, True, request))
             return
         is_hop = result.outcome is Outcome.TIME_EXCEEDED
         back = result.rtt_ms, result.reply_hop_limit * is_hop
