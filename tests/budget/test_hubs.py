@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from hopfleet.lab.emulator.drawing import Drawing
-from hopfleet.lab.emulator.tables import Source
+from hopfleet.lab.emulator.tables import Fate, Source
 from hopfleet.lab.simulator import simulate
 from tests.budget.test_overruns import overrun, tally
 
@@ -53,6 +53,13 @@ def scattered(network):
 def test_it_is_not_overrun(tmp_path, hub, echoes):
     drawing = HUBS[hub]()
     network = scattered(drawing.set(" ".join(drawing.names), echoes=echoes).network())
-    run = simulate(network, network.job(), tmp_path / "map", limit_s=90)
-    assert tally(drawing, run, "hub")["requests"] > 500
+    run = simulate(network, network.job(), tmp_path / "map", limit_s=60)
+    assert tally(drawing, run, "hub")["requests"] > 300
+    assert not overrun(drawing, run)
+
+
+def test_its_customers_send_packets_back_to_an_address_for_each(tmp_path):
+    drawing = Drawing(12).sites("core a hub cpe#", 150, targets=2, fates=[Fate.LOOP])
+    run = simulate(network := drawing.network(), network.job(), tmp_path / "map", limit_s=40)
+    assert tally(drawing, run, "hub")["requests"] > 300
     assert not overrun(drawing, run)

@@ -23,9 +23,10 @@ LONGEST_STEP = 256
 LOOKS_PER_CALL = 600
 CANDIDATES = 6  # of each kind, in one look
 
-LOCATED_REPLIES = 32  # after which one that leads nowhere and answers no Echo is no newcomer either
-# After so many, votes would have merged it with the rest of its router: sooner by links or aliases.
-EXPLORED_REPLIES, LINKED_REPLIES = 300, 30
+LOCATED_REPLIES = 32  # after which it is no newcomer even without Echoes, or half if it leads on
+# After so many, votes would have merged it with the rest of its router: for each next address, or
+# if it has none. A hub's pieces may take different links of the same bundles for long.
+LINKED_REPLIES, EXPLORED_REPLIES = 30, 300
 
 SURE_VANTAGES = 3  # fewer agree by chance, so they count only between neighbours or in one block
 SHARED_STEPS, COMPARED_STEPS = 2, 32
@@ -119,12 +120,12 @@ class Hosts:
         is_alone: bool,
     ) -> Standing:
         identities, weight = self._identities, self._weight(identity)
-        is_whole = weight >= LINKED_REPLIES and (
+        is_whole = self._is_explored(identity) and (
             identities.has_aliases(identity)
             or (is_alone and position.is_comparable and identities.leads_on(identity))
         )
         leads_on = any(map(self._steps.after.get, columns))
-        is_located = position.is_comparable or leads_on or weight >= LOCATED_REPLIES
+        is_located = position.is_comparable or weight * (1 + leads_on) >= LOCATED_REPLIES
         is_settled = is_whole or (position.is_echoed and (is_alone or host is not None))
         return Standing(position.seen_by, is_located, is_settled, is_whole)
 
@@ -164,7 +165,7 @@ class Hosts:
     def _forwarding_alike(self, columns: list[int]) -> list[int]:
         """Addresses of identities that lead to several of its next ones, the busiest first."""
         steps, name_of = self._steps, self._identities.name_of
-        onward = list({far: None for near in columns for far in steps.after[near]})[:COMPARED_STEPS]
+        onward = self._onward(columns)
         shared: Counter[Address] = Counter()
         members: dict[Address, int] = {}
         for far in onward:
@@ -195,9 +196,15 @@ class Hosts:
 
     def _is_explored(self, identity: Address) -> bool:
         identities, weight = self._identities, self._weight(identity)
-        if LINKED_REPLIES <= weight < EXPLORED_REPLIES:
-            return identities.leads_on(identity) or identities.has_aliases(identity)
-        return weight >= EXPLORED_REPLIES
+        if weight < LINKED_REPLIES or identities.has_aliases(identity):
+            return weight >= LINKED_REPLIES
+        if not identities.leads_on(identity):
+            return weight >= EXPLORED_REPLIES
+        return weight >= LINKED_REPLIES * len(self._onward(self._columns_of(identity)))
+
+    def _onward(self, columns: list[int]) -> list[int]:
+        onward = {far: None for near in columns for far in self._steps.after[near]}
+        return list(onward)[:COMPARED_STEPS]
 
     def _columns_of(self, identity: Address) -> list[int]:
         members = self._identities.members(identity)

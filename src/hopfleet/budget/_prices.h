@@ -77,13 +77,13 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
     for (int i = 0, routers = entries->count; i < routers; i++) {
         Entry *entry = &entries->at[i];
         Account *router = entry->account;
-        if (router->is_unsettled) unproven += entry->chance;
         if (is_elsewhere(claim, entry) && !(entry->chance = entry->named)) continue;
         int flags = i ? claim->flags & ~(ALIAS | ECHO) : claim->flags; /* the target's is first */
         if ((router->limited || flags & (ALIAS | ECHO)) &&
             add_gates(clerk, claim, entry, flags, entries))
             return -1;
         if (flags & ALIAS && flags & ECHO) entry->chance = 0; /* it draws no error there */
+        if (router->is_unsettled) unproven += entry->chance;
         /* A young piece goes first, as a few replies may show that it need not wait there. */
         int is_young = router->allowance_s > router->slot_s && entry->chance > PROBABLE;
         add_shared(entries, router->family, entry->chance, is_young ? 1 : 2);

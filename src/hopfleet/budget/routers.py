@@ -318,6 +318,9 @@ class Routers(dict[Address, Interface]):
             whole.family.owe(whole.owed_s(self.now), self.now)
         if router.hosted:
             self.set_pace(router.family, self.usual)
+        if router is not whole and hasattr(router, "block") and not hasattr(router, "family"):
+            # A hub whose addresses keep coming to light makes way for their first replies.
+            whole.family.owe(router.replies * self.usual.slot_s, self.now)
         for name in "family", "block", "head":
             if hasattr(router, name) and not (name == "family" and router.hosted):
                 delattr(router, name)

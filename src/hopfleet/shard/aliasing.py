@@ -17,7 +17,9 @@ from hopfleet.shard.reports import Advice
 
 SPREAD_S = 1.0  # the interfaces of a bundle of links come to light together, and share a budget
 ANSWERING = 0.2  # of the routers send a Port Unreachable
-MOST_ECHOES, ECHO_RANK = 4096, -32  # from landmarks: at once, and ahead of all other alias probes
+MOST_ECHOES = 4096  # from landmarks, at once
+# Those go before all other Echoes. Counters are read last, since no trace waits for them.
+LANDMARK_RANK, COUNTER_RANK = -32, 1 << 30
 
 
 class Aliasing:
@@ -64,10 +66,11 @@ class Aliasing:
     async def ask(
         self, method: Method, address: Address, vantage: int, hop_limit: int
     ) -> Result | None:
-        """The hottest go first, and ahead of the plan's probes: aliases make those safe."""
+        """The hottest go first, and errors ahead of the plan's: aliases make those safe."""
         if method is Method.UDP:
             await self._prober.sleep(self._random.random() * SPREAD_S)
         rank = -round(10 * self._load_s(address)).bit_length() - 1
+        rank += COUNTER_RANK * (method in (Method.TOO_BIG, Method.BIG_ECHO))
         return await self._probe(method, address, vantage, hop_limit, rank)
 
     async def _probe(
@@ -84,7 +87,7 @@ class Aliasing:
         while self._unlocated and not self.stopped:
             address, landmark = self._unlocated.popleft()
             vantage = landmark * self._vantages // LANDMARKS
-            echo = await self._probe(Method.ICMP, address, vantage, MAX_HOP_LIMIT, ECHO_RANK)
+            echo = await self._probe(Method.ICMP, address, vantage, MAX_HOP_LIMIT, LANDMARK_RANK)
             if echo and echo.outcome is Outcome.REACHED:
                 back = echo.rtt_ms / 2000, echo.reply_hop_limit, 0
                 self._prober.booker.answers.append((ECHOED, address, landmark, False, *back))
