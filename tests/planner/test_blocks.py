@@ -38,7 +38,13 @@ def dealt(sizes, shards):
 
 def test_one_huge_origin_keeps_all_shards_busy():
     loads = [sum(map(len, part)) for part in dealt([200_000, *[100] * 500], 8)]
-    assert max(loads) < 1.1 * min(loads)
+    assert max(loads) < 1.15 * np.mean(loads)
+
+
+def test_added_vantages_move_no_block():
+    job = tiny(4, prefixes=300, origins=30, routers=200).job(settings=Settings(shards=3))
+    more = replace(job, vantages=job.vantages * 50)
+    assert [*map(list, blocks_of(job, 1))] == [*map(list, blocks_of(more, 1))]
 
 
 def test_shards_get_a_like_mix_of_large_and_small_origins():

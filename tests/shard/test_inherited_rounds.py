@@ -1,6 +1,7 @@
 """A successor does not build on what an earlier release has found."""
 
 import msgspec
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
@@ -67,3 +68,21 @@ def test_an_earlier_releases_aliases_and_links_are_kept_only_if_nothing_is_trace
     aliases, true = built("true", first.run.batches)
     assert built("traced again", [*saved, *again]) == (aliases, true)
     assert built("as it was", [*saved, *first.run.batches]) == (aliases + 1, true + 1)
+
+
+def test_an_earlier_release_may_have_traced_a_prefix_in_a_later_shard(tmp_path):
+    first = Round(NETWORK, NETWORK.job(), tmp_path / "first").run
+    found = gather(first.batches)
+    false = [(prefix, Ending.LOOP, *rest) for prefix, _, *rest in to_rows(found["ends"])]
+    hops = pa.Table.from_pylist(
+        [
+            row | {"id": row["id"] + (1 << 34), "hop_limit": row["hop_limit"] + 1}
+            for row in found["hops"].to_pylist()
+        ],
+        found["hops"].schema,
+    )
+    old = stored({"hops": hops} | to_findings({"ends": false}), 5)
+    both = [to_findings({"afresh": [(0,)]}), *first.batches, *old]
+    assert build(NETWORK.job(), both, tmp_path / "both", 1, 0.0, 1.0).probes == 2 * len(hops)
+    for name in "destinations.parquet", "links.parquet":
+        assert pq.read_table(tmp_path / "both" / name) == pq.read_table(first.map_dir / name)

@@ -16,7 +16,9 @@ UNLIKE = 2.0  # a factor in size or pace, from which on the last round is no gui
 
 
 def progress(round: Round, tallies: Mapping[int, Tally]) -> float:
-    return (1 - CHECKS) * sum(tally.progress for tally in tallies.values()) / round.shards
+    idle = sum(not tally.targets and tally.progress >= 1 for tally in tallies.values())
+    done = sum(tally.progress for tally in tallies.values()) - idle
+    return (1 - CHECKS) * done / max(round.shards - idle, 1)
 
 
 def remark(round: Round, tallies: Mapping[int, Tally], shards: Sequence[ShardStatus]) -> str | None:

@@ -193,6 +193,15 @@ SCHEMAS: dict[str, pa.Schema] = {
     "searched": _schema(keys=pa.list_(pa.int64())),
     # And those that a shard has begun.
     "claimed": _schema(shard=_U16, keys=pa.list_(pa.int64())),
+    # A `planner.backlog.Offer`. The last row of a shard stands.
+    "backlogs": _schema(
+        shard=_U16,
+        spare=_U32,
+        given=pa.list_(_U32),
+        takers=pa.list_(_U16),
+        served=pa.list_(_U16),
+        asked=pa.list_(_U16),
+    ),
     # Further flows of one shard's that have crossed a link, for the others' searches to count.
     "crossed": _schema(shard=_U16, near=ADDRESS, far=ADDRESS, gap=_U8, flows=_U32),
     # Budget identities, as shard 0 learns them, for the next keeper. The last row stands.
@@ -210,11 +219,6 @@ SCHEMAS: dict[str, pa.Schema] = {
 VERDICTS = "links", "siblings", "aliases", "faces", "searched", "claimed", "crossed"
 
 
-def inherited_verdicts(batch: Findings) -> Findings:
-    """Those that an earlier release has saved, by rules that could be wrong."""
-    return {name: batch[name] for name in VERDICTS if name in batch and "kept" in batch}
-
-
 def without_inherited_verdicts(batch: Findings) -> Findings:
-    inherited = inherited_verdicts(batch)
-    return {name: table for name, table in batch.items() if name not in inherited}
+    """Those that an earlier release has saved, by rules that could be wrong."""
+    return {name: batch[name] for name in batch if not (name in VERDICTS and "kept" in batch)}

@@ -21,8 +21,9 @@ ALLOCATION_BITS = 32  # registries allocate at least this much to one holder
 MOST_WITHOUT_ORIGIN = 512  # prefixes, when addresses are all there is to go by
 SPARSE_BITS = 5
 
-# Rough costs in probes, to balance shards.
-PREFIX_COST, PAIR_COST = 25, 4
+# Its trees cost a block about as much as so many prefixes. That grows with the vantages, but the
+# division must stay as it is when a reload adds some.
+BLOCK_COST = 60
 SMALLEST_SLICE = 10_000  # prefixes; each slice of an origin needs trees of its own
 
 
@@ -34,10 +35,10 @@ def blocks_of(job: Job, shard: int) -> list[Prefixes]:
     shards, asn = job.settings.shards, job.targets.asn
 
     def cost(block: Prefixes) -> int:
-        return PREFIX_COST * len(block) + PAIR_COST * len(job.vantages)
+        return len(block) + BLOCK_COST
 
     blocks = list(_blocks(job.targets))
-    most = max(sum(map(cost, blocks)) / shards / PREFIX_COST, 2 * SMALLEST_SLICE)
+    most = max(sum(map(cost, blocks)) / shards, 2 * SMALLEST_SLICE)
     origins = (block for block in blocks if asn[block[0]])
     lots = [[each] for k in origins for each in np.array_split(k, math.ceil(len(k) / most))]
     # Neighbours without an origin stay together, as they may turn out to have one.

@@ -1,11 +1,14 @@
 """Some blocks, from their census to their trees, with one graph for all of them."""
 
-from collections.abc import Callable, Container, Sequence
+from collections import deque
+from collections.abc import Callable, Container, Iterator, Sequence
+from itertools import count
 
 from hopfleet.core.findings import Findings
 from hopfleet.core.tasks import Group, Turnstile
 from hopfleet.planner import constants
 from hopfleet.planner.absentees import Absentees
+from hopfleet.planner.backlog import Backlog
 from hopfleet.planner.census import Census
 from hopfleet.planner.origin import Crew, Origin
 from hopfleet.planner.probing import Row
@@ -40,14 +43,31 @@ class Mapper:
 
     def start(self, blocks: list[list[int]], then: Callable[[list[int]], None]) -> None:
         """`then` hears of each block when its trees are written."""
-
-        async def start_each() -> None:
-            for rank, prefixes in enumerate(blocks):
-                await self._open.enter(rank)
-                self._blocks.start(self._map(prefixes, rank, then))
-
         self._count += len(blocks)
-        self._blocks.start(start_each())
+        self._blocks.start(self._admit(deque(blocks), then, count()))
+
+    async def work_off(self, backlog: Backlog, then: Callable[[list[int]], None]) -> None:
+        """Start its blocks, and then those that other shards hand over."""
+        ranks = count()
+        self._count += len(backlog)
+        await self._admit(backlog, then, ranks)
+        while blocks := await backlog.take():
+            self._count += len(blocks)
+            self._targets += sum(map(len, blocks))
+            await self._admit(deque(blocks), then, ranks)
+
+    async def _admit(
+        self,
+        blocks: Backlog | deque[list[int]],
+        then: Callable[[list[int]], None],
+        ranks: Iterator[int],
+    ) -> None:
+        while waiting := len(blocks):
+            await self._open.enter(rank := next(ranks))
+            self._count -= waiting - len(blocks)  # which were handed over meanwhile
+            if not blocks:
+                return self._open.leave()
+            self._blocks.start(self._map(blocks.popleft(), rank, then))
 
     async def finish(self) -> None:
         await self._blocks.finish()

@@ -17,6 +17,7 @@ from hopfleet.maps.arrays import to_numpy
 from hopfleet.maps.hops import outdated_ids
 from hopfleet.maps.reader import Map
 from hopfleet.planner import constants
+from hopfleet.planner.backlog import Backlog
 from hopfleet.planner.blocks import blocks_of
 from hopfleet.planner.census import Census
 from hopfleet.planner.encore import Encore
@@ -26,11 +27,11 @@ from hopfleet.planner.probing import Prober, Progress, Row
 from hopfleet.planner.rechecks import Rechecks
 from hopfleet.planner.repeats import originals
 from hopfleet.planner.rerouting import Answers, Rerouting
-from hopfleet.planner.sample import Sample
+from hopfleet.planner.sample import Sample, sample_of
 from hopfleet.planner.tracer import Tracer
 
 # The findings that other shards, and a successor, follow.
-SHARED = ("stand_ins", "links", "aliases", "crossed", "claimed", "searched")
+SHARED = ("stand_ins", "links", "aliases", "crossed", "claimed", "searched", "backlogs")
 
 READ_S = 5.0  # between readings of the results; by then a probe's has come
 
@@ -52,9 +53,19 @@ class Survey:
         self._prober, self._job, self._previous = prober, job, previous
         self._new_tracer = partial(Tracer, prober, job, random, index)
         self._identities: dict[Address, Address] = {}
-        self._blocks: list[list[int]] = [block.tolist() for block in blocks_of(job, index)]
-        self._block_of = {prefix: block[0] for block in self._blocks for prefix in block}
+        blocks: list[list[int]] = [block.tolist() for block in blocks_of(job, index)]
+        self._block_of = {prefix: block[0] for block in blocks for prefix in block}
         prefixes = list(self._block_of)
+        self._targets = len(prefixes)
+        self._mixed = [block for block in blocks if not job.targets.asn[block[0]]]
+        origins = [block for block in blocks if job.targets.asn[block[0]]]
+        # All results toward a prefix must be one shard's, as only those have an order.
+        pinned = {prefix for _, prefix in (*sample_of(job), *job.watched)}
+        for table in "hops", "ends", "outdated":
+            pinned.update(saved[table]["prefix"].unique().to_pylist())
+        pinned.update(prefixes * (len(saved["kept"]) > 0))
+        offers = [tuple(row.values()) for row in saved["backlogs"][-1:].to_pylist()]
+        self._backlog = Backlog(prober, job, index, origins, pinned, offers, self._let_go)
         self._ledger = Ledger(prober.tasks, saved)
         self._is_upgraded = len(saved["kept"]) > 0
         if self._is_upgraded and not len(saved["afresh"]):
@@ -97,20 +108,22 @@ class Survey:
         return bool(absent or awaited or any(each.vantages for each in self._samples))
 
     async def _map_all(self) -> None:
-        mapper, asn = self._mapper, self._job.targets.asn
+        mapper = self._mapper
 
         def note_origin(prefixes: list[int]) -> None:
             self._block_of.update(dict.fromkeys(prefixes, prefixes[0]))
 
         start = partial(mapper.start, then=note_origin)
-        start([block for block in self._blocks if asn[block[0]]])
-        mixed = [block for block in self._blocks if not asn[block[0]]]
-        last = self._previous and Map(self._previous)
-        encore = last and Encore(mapper.tracer, last, self._job, self._block_of)
-        await self.census.regroup(mixed, mapper.tracer.at_once, start)
+        regrouping = self.census.regroup(self._mixed, mapper.tracer.at_once, start)
+        mapping = mapper.work_off(self._backlog, note_origin)
+        await self._prober.tasks.gather([mapping, regrouping, self._backlog.offer()])
         await mapper.finish()
-        if encore:
-            await encore.run()
+        if self._previous:
+            await Encore(mapper.tracer, Map(self._previous), self._job, self._block_of).run()
+
+    def _let_go(self, block: list[int]) -> None:
+        for prefix in block:
+            del self._block_of[prefix]
 
     async def _map(self, blocks: Work[None]) -> None:
         mapper, tasks = self._mapper, self._prober.tasks
@@ -133,7 +146,7 @@ class Survey:
         while not (
             self._is_mapped
             or self._mapper.progress >= constants.SAMPLE_FROM
-            or self.census.ended == len(self._block_of)
+            or self.census.ended >= len(self._block_of)
         ):
             await self._prober.sleep(constants.REPRICE_S)
         await self._samples[-1].run()
@@ -152,18 +165,18 @@ class Survey:
         await self._rechecks.read(self._take_results(), self._prober.now - READ_S)
         rerouting = Rerouting(self._mapper.tracer, self._ledger, self._block_of)
         changed = await rerouting.find_changes(self._answers.table())
-        self._note("outdated", self._ledger.last_id, sorted(changed - self._restless()))
+        self._note("outdated", self._ledger.last_id, sorted(self._retraceable(changed)))
 
     async def _hear_appeals(self) -> None:
         if fallen := await self.census.appeals.decide():
             await self._ledger.updated()
-            self._note("outdated", self._ledger.last_id, sorted(fallen - self._restless()))
+            self._note("outdated", self._ledger.last_id, sorted(self._retraceable(fallen)))
 
     async def _repair(self) -> None:
         while True:
             await self._hear_appeals()
             await self._ledger.updated()
-            if not (outdated := self._ledger.outdated() - self._restless()):
+            if not (outdated := self._retraceable(self._ledger.outdated())):
                 return
             await self._retrace(self._ledger.with_dependants(outdated))
 
@@ -189,9 +202,10 @@ class Survey:
         self._mapper.start(largest_first, partial(self._note, "retraced", since))
         await self._map(self._mapper.finish())
 
-    def _restless(self) -> set[int]:
-        times = self._ledger.times_retraced()
-        return {prefix for prefix in times if times[prefix] >= constants.MOST_RETRACES}
+    def _retraceable(self, prefixes: set[int]) -> set[int]:
+        """The census sends a few probes toward other shards' prefixes too."""
+        times, most = self._ledger.times_retraced(), constants.MOST_RETRACES
+        return {k for k in prefixes if k in self._block_of and times.get(k, 0) < most}
 
     def _note(self, table: str, id: int, prefixes: Iterable[int]) -> None:
         for prefix in prefixes:
@@ -213,7 +227,10 @@ class Survey:
         return hops
 
     def follow(self, table: str, rows: Sequence[Row]) -> None:
-        self._mapper.follow(table, rows)
+        if table == "backlogs":
+            self._backlog.follow(rows)
+        else:
+            self._mapper.follow(table, rows)
 
     def identify(self, identities: Mapping[Address, Address]) -> None:
         self._identities |= identities
@@ -223,7 +240,7 @@ class Survey:
     def progress(self) -> Progress:
         done = 1 - self._share * (1 - self._mapper.progress)
         blind = sorted(self.census.vantages.bad)
-        return Progress(len(self._block_of), self.census.ended, done, blind, 1 + self._is_upgraded)
+        return Progress(self._targets, self.census.ended, done, blind, 1 + self._is_upgraded)
 
 
 def _without_outdated(saved: Findings, prefixes: int) -> Findings:

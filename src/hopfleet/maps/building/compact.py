@@ -1,5 +1,6 @@
 """From the planners' findings to the index: one row for each key, and ids for addresses."""
 
+from collections import deque
 from collections.abc import Iterable, Iterator
 from concurrent.futures import Executor
 
@@ -13,7 +14,6 @@ from hopfleet.core.findings import (
     SCHEMAS,
     Findings,
     Signals,
-    inherited_verdicts,
     without_inherited_verdicts,
 )
 from hopfleet.core.job import Job, Router
@@ -57,13 +57,22 @@ def collect(batches: Iterable[Findings]) -> Findings:
 
 
 def _that_count(batches: Iterable[Findings]) -> Iterator[Findings]:
-    """An earlier release's verdicts stand only in a round that has not been traced again."""
-    inherited, is_traced_again = list[Findings](), False
-    for batch in batches:
-        inherited += filter(None, [inherited_verdicts(batch)])
-        is_traced_again |= bool(batch.get("afresh"))
-        yield without_inherited_verdicts(batch)
-    yield from () if is_traced_again else inherited
+    """An earlier release's verdicts and results stand only in a round that has not been traced
+    again. Its batches go first, as it may have divided the targets otherwise."""
+    ordered = deque(sorted(batches, key=lambda batch: "kept" not in batch))
+    is_traced_again = any(batch.get("afresh") for batch in ordered)
+    while ordered:
+        batch = ordered.popleft()
+        yield _superseded(batch) if is_traced_again and "kept" in batch else batch
+
+
+def _superseded(batch: Findings) -> Findings:
+    batch = without_inherited_verdicts(batch)
+    batch.pop("outdated", None)
+    if hops := batch.get("hops"):  # a result with an id below 0 is outdated
+        ids = pc.add(hops["id"], np.iinfo(np.int64).min)
+        batch["hops"] = hops.set_column(hops.schema.get_field_index("id"), "id", ids)
+    return batch
 
 
 def _listed(inventory: tuple[Router, ...]) -> pa.Array:
