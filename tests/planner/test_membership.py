@@ -1,5 +1,6 @@
 """Prefixes against one tree, with a prober that answers at once."""
 
+import zlib
 from collections import Counter
 from random import Random
 
@@ -177,6 +178,13 @@ def test_a_prefix_that_other_vantages_reach_elsewhere_is_told_apart():
         )
 
     assert Block(way).strangers() == [ODD]
+
+
+def test_a_prefix_with_one_more_last_hop_is_told_apart():
+    def odd(flow):  # the census's flow meets the usual one
+        return "a b c z" if flow.number % 2 == zlib.crc32(flow.target) % 2 else "a b c y"
+
+    assert Block(one_odd(odd), Part.INNER, prefixes=100).strangers() == [ODD]
 
 
 def test_branches_of_unequal_length_make_no_strangers():

@@ -10,7 +10,7 @@ from itertools import compress
 
 from hopfleet.core.addresses import is_identity
 from hopfleet.core.findings import Ending
-from hopfleet.core.tasks import Future, Group, Task, Turnstile
+from hopfleet.core.tasks import Future, Group, Task
 from hopfleet.planner import constants
 from hopfleet.planner.census import Census, End
 from hopfleet.planner.graph import Interface, Node
@@ -30,7 +30,7 @@ _FITNESS = (Ending.REACHED, Ending.DARK, Ending.UNREACHABLE, Ending.PACKET_TOO_B
 USUAL_CLASSES = 8  # in a block, at most; few origins have more providers
 TREE_PROBES = 8  # for each vantage, with the searches
 TICK_S = 1.0  # in which the census's ends gather
-BATCH, BATCHES_AT_ONCE = 256, 8  # prefixes; a batch goes on when its last answer is in
+BATCH, BATCHES_AT_ONCE = 512, 8  # prefixes; a batch goes on when its last answer is in
 
 
 @dataclass(frozen=True)
@@ -70,7 +70,7 @@ class Origin:
         self._founded: list[tuple[Route | Site, Task[Route]]] = []  # for strangers to the first
         self._joined: dict[int, tuple[int, End]] = {}
         self._work = Group(crew.tracer.tasks)
-        self._batches = Turnstile(crew.tracer.tasks, BATCHES_AT_ONCE)
+        self._batches = 0  # under way
         self._has_ends: Future[None] = Future()
         self._is_traced = False  # the census has only loops and revisions left
         destination.lossy_after = crew.census.lossy_after
@@ -161,16 +161,18 @@ class Origin:
         return route
 
     def _take_ends(self) -> None:
-        async def admit(batch: list[int]) -> None:
-            await self._batches.enter(0)
-            await self._enter(self.routes[0], batch)
-            self._batches.leave()
+        async def admit() -> None:
+            while self._fresh:
+                batch = list(dict.fromkeys(self._fresh[:BATCH]))
+                del self._fresh[:BATCH]
+                for prefix in batch:
+                    self._left.pop(prefix, None)
+                await self._enter(self.routes[0], batch)
+            self._batches -= 1
 
-        fresh, self._fresh = list(dict.fromkeys(self._fresh)), []
-        for prefix in fresh:
-            self._left.pop(prefix, None)
-        for first in range(0, len(fresh), BATCH):
-            self._work.start(admit(fresh[first : first + BATCH]))
+        for _ in range(min(math.ceil(len(self._fresh) / BATCH), BATCHES_AT_ONCE - self._batches)):
+            self._batches += 1
+            self._work.start(admit())
         for route in list(self._waiting):
             self._seat(route, self._waiting.pop(route))
 

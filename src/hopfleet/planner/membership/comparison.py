@@ -127,7 +127,7 @@ class Comparison:
             with suppress(Unsent):
                 met = await self._contrast.ask(self._tree.prefix, last, constants.AIMED_TRIES)
                 ends = [k for k in dict.fromkeys(met) if k and self._tracer.graph.is_leaf(k.node)]
-                if len(ends) > 1:
+                if ends:
                     self._panel.fork_at(last, ends)
 
     async def _screen(self, found: _Found, cohort: _Cohort, ends: Mapping[int, End]) -> None:
@@ -140,6 +140,14 @@ class Comparison:
 
         def on_odd(place: Place, flow: Flow) -> None:
             examine(flow.prefix, place, [self._contrast.hear(place, flow)])
+
+        async def try_fork(prefix: int, fork: Place) -> None:
+            """The map would list a last hop that only this prefix has for all the others too."""
+            with suppress(Unsent):
+                met = await self._contrast.ask(prefix, fork, fork.flows or len(fork.branches))
+                for answer in self._contrast.unusual(fork, met)[:1]:
+                    examine(prefix, panel.at(fork.vantage, fork.hop, fork.likely[0]), [answer])
+                examine(prefix, fork, met)
 
         await self._sift(found, cohort)
         panel.extend()
@@ -155,7 +163,7 @@ class Comparison:
                         examine(prefix, place, [last_hop])
             await self._ready
         for prefix, place in panel.draw_forks(prefixes):
-            examine(prefix, place, [])
+            group.start(try_fork(prefix, place))
         await group.finish()
         cohort.drop(found)
 
@@ -184,10 +192,8 @@ class Comparison:
                 if test and await is_new(known):
                     self._differences.append(difference := Difference([test]))
                     widening = self._widen(difference, prefix, loops=loops)
-                    found[prefix], difference.widened = (
-                        difference,
-                        self._tracer.tasks.spawn(widening),
-                    )
+                    difference.widened = self._tracer.tasks.spawn(widening)
+                    found[prefix] = difference
                 for answer in test.foreign if test else ():
                     self._foreign[place, answer] = found[prefix]
             self._gate.leave()

@@ -95,7 +95,7 @@ class Contrast:
     async def explains(self, prefix: int, place: Place, met: list[Answer]) -> bool:
         """Whether a few more flows show a prefix to be usual after all."""
         for flows in FIRST_FLOWS:
-            if not place.lacking(met) or (not place.branches and self._unusual(place, met)):
+            if not place.lacking(met) or (not place.branches and self.unusual(place, met)):
                 break
             met += await self.ask(prefix, place, flows * max(len(place.branches), 1))
         is_wide = await self.seek(place, met)
@@ -117,7 +117,7 @@ class Contrast:
             if turn:  # the tree may have a branch that the leader lacks too
                 place.branches = [each for each in place.branches if not each.isdisjoint(own)]
             lacked = max(place.lacking(theirs), key=lambda k: _repeats(own, k), default=set())
-            foreign = self._unusual(place, theirs)
+            foreign = self.unusual(place, theirs)
             lacks, extras = _repeats(own, lacked), _repeats(theirs, foreign) * (not loops)
             likely = [*dict.fromkeys([place.likely[0], *filter(None, foreign), *place.likely])]
             at = replace(place, likely=likely[: constants.FOOTPRINT])
@@ -156,7 +156,7 @@ class Contrast:
             return await self.ask(prefix, place, flows)
         return []
 
-    def _unusual(self, place: Place, met: Iterable[Answer]) -> list[Answer]:
+    def unusual(self, place: Place, met: Iterable[Answer]) -> list[Answer]:
         return [k for k in met if k and k not in place.usual and k is not self._tracer.graph.end]
 
     async def seek(self, place: Place, met: Collection[Answer]) -> bool:
@@ -174,7 +174,7 @@ class Contrast:
                 del self._sought[place, answer]
             return is_wide
 
-        if place.branches or not (place.lacking(met) and (unusual := self._unusual(place, met))):
+        if place.branches or not (place.lacking(met) and (unusual := self.unusual(place, met))):
             return False
         if (key := (place, unusual[0])) not in self._sought:
             self._sought[key] = self._tracer.tasks.spawn(seek(unusual[0]))

@@ -34,6 +34,7 @@ MOST_STEPS, MOST_FORKS = 30, 3
 PROBES_A_VANTAGE = 8  # at least, which pays for working out its paths
 FEWEST_VANTAGES = 12  # and all that the other parts get, whose routers most vantages share
 FORK_FLOWS = 0.05  # for each prefix of a large block, which shows a class that lacks a branch
+LAST_HOP_FLOWS = 8  # they miss one in 256 of the prefixes that have a second last hop
 MOST_FILLINGS = 20  # turns in which full routers hand their excess to the others
 
 Answer: TypeAlias = Interface | None
@@ -49,6 +50,7 @@ class Place:
     branches: Sequence[set[Answer]] = ()  # a member meets each; without any, one usual answer
     nearest: Mapping[Node, int] | None = None  # the hop of each router on the vantage's paths
     beyond: int = 0  # of a silent hop: the next that answers
+    flows: int = 0  # for each prefix at a fork, if not one for each branch
     is_vain: bool = False  # its answers have told nothing
     is_mended: bool = False
 
@@ -224,7 +226,7 @@ class Panel:
 
     def fork_at(self, last: Place, ends: Sequence[Interface]) -> None:
         self._passers[fork := frozenset(each.node for each in ends)] = len(self._vantages)
-        self._forks[fork] = replace(last, branches=[{each} for each in ends])
+        self._forks[fork] = replace(last, branches=[{each} for each in ends], flows=LAST_HOP_FLOWS)
 
     def draw(self, prefixes: Array) -> tuple[Array, list[Place]]:
         """Rows of prefix and place."""
