@@ -119,8 +119,8 @@ class Discovery:
             hop <= furthest.get(flow.vantage, 0) - UNEVEN_HOPS or hop <= furthest.get(_key(flow), 0)
         ):
             return True
-        results = flow.results.items()
-        return any(at >= hop and each.outcome is Outcome.TIME_EXCEEDED for at, each in results)
+        results = flow.results
+        return Outcome.TIME_EXCEEDED in [results[at].outcome for at in results if at >= hop]
 
 
 def _key(flow: Flow) -> int:

@@ -79,6 +79,7 @@ class Dispatcher:
         self._outlook.revise(job)
         self._places.revise(job)
         self._barred = () if job.settings.packet_too_big else (Method.TOO_BIG, Method.BIG_ECHO)
+        self._blocked = self.blocklist or ()
 
     @property
     def alive(self) -> Sequence[int]:
@@ -186,7 +187,7 @@ class Dispatcher:
                 continue
             self.sent += 1
             if request := self._leased.pop(result.id, None):
-                flow = request.flow
+                flow, request.pools = request.flow, ()  # the witness keeps silent ones for long
                 self._witness.take(request, result, self.now)
                 if self._places:
                     self._places.take(flow, result)
@@ -229,7 +230,7 @@ class Dispatcher:
         return is_held
 
     def _is_barred(self, flow: Flow) -> bool:
-        return flow.method in self._barred or flow.target in (self.blocklist or ())
+        return flow.method in self._barred or flow.target in self._blocked
 
     def _may_wait(self, request: Request) -> bool:
         """For its agent. Another will do for an alias, and a user waits for a live trace."""

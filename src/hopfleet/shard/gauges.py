@@ -8,7 +8,7 @@ import pyarrow.compute as pc
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import LONGEST_DELAY_S, Chances
-from hopfleet.core.findings import LimitRow
+from hopfleet.core.findings import LimitKind, LimitRow
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.planner.probing import Flow
 
@@ -33,6 +33,7 @@ class Gauges:
         self.loads_s: dict[Address, float] = {}  # by identity, of the whole fleet
         self._limits: dict[Address, dict[int, float | None]] = {}  # learned ones, by kind
         self._learned: dict[Address, dict[int, float]] = {}  # those that stand, by identity
+        self.has_dear_refusers = False  # with a limit for Unreachables
         self.hottest_s = SHORTEST_ROUND_S
         self.replies: defaultdict[Address, int] = defaultdict(int)
         self.seen_by: dict[Address, int] = {}  # a vantage for each interface, in order of sighting
@@ -69,10 +70,8 @@ class Gauges:
             for address, rates in self._limits.items():
                 if standing := {kind: rate for kind, rate in rates.items() if rate}:
                     self._learned[self.identities.get(address, address)] = standing
-
-    @property
-    def has_learned(self) -> bool:
-        return bool(self._learned)
+            kinds = self._learned.values()
+            self.has_dear_refusers = any(LimitKind.UNREACHABLES in each for each in kinds)
 
     def learned_rate(self, address: Address, kind: int | None = None) -> float | None:
         if not (rates := self._learned.get(self.identities.get(address, address))):

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Hashable
+from functools import cache
 
 import msgspec
 
@@ -35,6 +36,7 @@ SLIGHT = 0.04
 RECENT_PROBES = 8
 
 _ECHOES = frozenset({Method.ICMP, Method.TOO_BIG, Method.BIG_ECHO})
+_TIME_EXCEEDED, _ALIAS = Outcome.TIME_EXCEEDED, Purpose.ALIAS  # an enum is slow to ask
 _encode = msgspec.msgpack.Encoder(enc_hook=hash).encode
 
 
@@ -78,13 +80,14 @@ class Outlook:
         return address in self._listed or address in self._gauges.seen_by
 
     def spender(self, flow: Flow, result: Result) -> Address | None:
-        return spender(result, flow.purpose is Purpose.ALIAS or self.is_router(result.target))
+        is_own = result.responder == result.target
+        return spender(result, is_own and (flow.purpose is _ALIAS or self.is_router(result.target)))
 
     def sort(
         self, flow: Flow, hop: int, footprint: Footprint, like: tuple[Hashable, ...]
     ) -> tuple[Streams, int]:
         """A probe's streams and flags."""
-        flags = LIVE if flow.purpose is None else ALIAS if flow.purpose is Purpose.ALIAS else 0
+        flags = LIVE if flow.purpose is None else ALIAS if flow.purpose is _ALIAS else 0
         flags |= SEEKING if like[0] == "census" else 0
         beyond, named, guess, surest = 0.0, 0.0, None, 0.0
         for address, chance in footprint:
@@ -141,6 +144,8 @@ class Outlook:
             others = sum([c for a, c in footprint if a and not self._gauges.are_one(a, end)])
             precautions += ((end, others - 1),) if others < SURE else ()
         request.flags = request.flags & ~DEAR | flags & BEYOND
+        if not self._gauges.has_dear_refusers:
+            return precautions + footprint, flags
         if dear := self.dear_refuser(request):
             precautions += ((dear, -1.0),)
             request.flags, flags = request.flags | DEAR | BEYOND, flags | DEAR
@@ -159,7 +164,7 @@ class Outlook:
     def dear_refuser(self, request: Request, least: float = FAIR) -> Address | None:
         """A router that has few Unreachables to give, and may spend one on this probe."""
         flow, hop, gauges = request.flow, request.hop_limit, self._gauges
-        if not gauges.has_learned:
+        if not gauges.has_dear_refusers:
             return None
         refuser, hops = self._refusers.get(flow.prefix, (None, 0))
         if toward(flow) in self._unrefused and not refuser:
@@ -218,17 +223,23 @@ class Outlook:
 
     def origin(self, flow: Flow) -> bytes:
         origin = flow.prefix != NO_PREFIX and self._origins[flow.prefix]
-        return b"AS" + origin.to_bytes(4) if origin else flow.target[:4]
+        return _as_name(origin) if origin else flow.target[:4]
 
     def _sight(self, router: Address, flow: Flow, hop: int) -> tuple[Address, int, int]:
         return self._gauges.identities.get(router, router), flow.vantage, hop
 
     def last_before(self, flow: Flow, hop: int) -> tuple[Address, int] | None:
         """The identity of the flow's last router before the probe's hop, and the hops between."""
-        if not ((result := _before(flow, hop)) and result.responder):
+        if not (flow.results and (result := _before(flow, hop)) and result.responder):
             return None
-        router = self.spender(flow, result) or result.responder
+        if (router := result.responder) == result.target:
+            router = self.spender(flow, result) or router
         return self._gauges.identities.get(router, router), hop - result.hop_limit
+
+
+@cache
+def _as_name(number: int) -> bytes:
+    return b"AS" + number.to_bytes(4)
 
 
 def _is_blind_and_far(request: Request) -> bool:
@@ -236,8 +247,7 @@ def _is_blind_and_far(request: Request) -> bool:
 
 
 def _before(flow: Flow, hop_limit: int) -> Result | None:
-    for hop in range(hop_limit - 1, 0, -1):
-        result = flow.results.get(hop)
-        if result and result.responder and result.outcome is Outcome.TIME_EXCEEDED:
-            return result
+    for hop in sorted(results := flow.results, reverse=True):
+        if hop < hop_limit and results[hop].outcome is _TIME_EXCEEDED:
+            return results[hop]
     return None
