@@ -16,7 +16,7 @@ from hopfleet.core.tasks import Future, Turnstile
 from hopfleet.maps.arrays import NONE
 from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Context
-from hopfleet.planner.census.descents import TICK_S, Descent, Descents, Sight
+from hopfleet.planner.census.descents import TICK_S, Descent, Descents, Pace, Sight
 from hopfleet.planner.census.followers import Model
 from hopfleet.planner.census.inquiry import Begun, Inquiry, Precedents
 from hopfleet.planner.census.opinions import Opinion
@@ -28,6 +28,7 @@ from hopfleet.topology.ends import End
 SCOUTS = 4  # prefixes that find a block's path length, before the others begin
 FAR = 2  # hops past the likely start, for a first probe; most long looks would ask that one anyway
 GROWTH = 2  # more descents under way for each that has ended
+FIRST_ROOM, MORE_ROOM = 24, 0.5  # for a vantage's probes on the way down, and for each end
 QUEUED_S = 20.0  # twice what a descent takes; more at once would only queue longer
 
 
@@ -73,6 +74,8 @@ class Cohorts:
         self._cohorts: list[_Cohort] = []
         self._by_sight: dict[Hashable, _Cohort] = {}
         self._known: dict[Hashable, Descent] = {}
+        self._paces: defaultdict[View, Pace] = defaultdict(lambda: Pace(FIRST_ROOM))
+        self._is_dealt = False
         self._window = Turnstile(self._tasks, constants.FIRST_PREFIXES)
         self._borrowed = 0  # places in the shard's window
         self._left, self._ended = len(prefixes), Future[None]()
@@ -126,9 +129,9 @@ class Cohorts:
         guess = (last.last_hop, last.hop) if last and last.vantage == view.vantage else (None, 0)
         far = min((guess[1] or view.first_hop) + FAR, constants.LONGEST_PATH)
         if (key := (view, guess, far)) not in self._known:
-            self._known[key] = Descent(view, "far", self._take_first, {far: None}, guess)
-            self._known[key].wait_s = constants.DISCOVERY_S  # or a late refusal would come often
-            self._known[key].look = constants.LONG_LOOK
+            self._known[key] = descent = Descent(view, "far", self._take_first, {far: None}, guess)
+            descent.wait_s = constants.DISCOVERY_S  # or a late refusal would be drawn many times
+            descent.look, descent.pace = constants.LONG_LOOK, self._paces[view]
         self._times[row, 0] = self._prober.now
         self._descents.start(self._known[key], row, prefix)
 
@@ -142,6 +145,13 @@ class Cohorts:
         has_queued = self._prober.now - self._times[row, 0] > QUEUED_S
         width = max(self._window.width + (-0.5 if has_queued else GROWTH), constants.FIRST_PREFIXES)
         self._window.width = min(width, constants.WIDEST_WINDOW)
+        self._paces[descent.view].room += MORE_ROOM
+        if self._views.hands > 1 and not self._is_dealt:
+            for each in self._known.values():
+                each.comes_down &= not each.pace
+            self._is_dealt, self._known = True, {}
+        if not descent.comes_down and sight and not sight.top and sight.sender < 0:
+            return self._begin(row)
         self._make_room()
         self._times[row, 0] = sent
         self._sort(descent, row, sight, None)
@@ -219,8 +229,7 @@ class Cohorts:
         is_spared = model.record.is_undisputed and (
             is_dear or context.spares_second_opinion(address)
         )
-        choose = self._views.best if is_spared else self._views.next
-        if not (view := choose([own.vantage], precedents.rivals.get(address))):
+        if not (view := self._views.next([own.vantage], precedents.rivals.get(address))):
             return self._hand_over(row, self._begun(row, [model]))
         if is_spared and trace.refusal:  # which no probe passes, so its second look must serve
             self._is_spared[row] = True
@@ -242,11 +251,11 @@ class Cohorts:
         return [model.begun(self._prefixes[row], since) for model, since in times]
 
     def _hand_over(self, row: int, begun: list[Begun]) -> None:
-        """To an inquiry of its own."""
+        """To an inquiry of its own. Where prefixes are dealt, its vantage may have too many."""
 
         async def inquire() -> None:
             await self._window.enter(0)
-            await self._block.trace(self._prefixes[row], begun)
+            await self._block.trace(self._prefixes[row], begun if self._views.hands == 1 else [])
             self._window.leave()
             self._count_end()
 

@@ -45,6 +45,13 @@ class Sight(NamedTuple):
     was_lost: int = 0  # an earlier probe should have drawn that refusal
 
 
+@dataclass(slots=True)
+class Pace:
+    """Of probes on the way down. One that has queued cannot go to another vantage any more."""
+
+    room: float  # for more at once
+
+
 @dataclass(eq=False, slots=True)
 class Descent:
     """How one vantage traces any number of prefixes.
@@ -61,6 +68,7 @@ class Descent:
     twin: Address | None = None  # that router's address for another vantage
     wait_s: float = 0.0  # for a probe that goes further than any before it
     comes_down: bool = True
+    pace: Pace | None = None
     look: int = 0  # hops past the router
     after: Trace | None = None  # like each one's so far, by which the budget knows who may answer
 
@@ -81,6 +89,7 @@ _ROW = np.dtype(
         *((name, np.int64) for name in ("flow", "descent", "asked")),  # the last has a bit a hop
         ("flying", np.int32),
         ("is_odd", bool),
+        ("has_room", bool),  # of its descent's pace
         ("began", float),
         ("sent", float),
     ]
@@ -131,7 +140,7 @@ class Descents:
         self._users.update(id(descent) for descent, *_ in new)
         table, now, blank = self._rows, self._prober.now, Sight()
         table[rows] = [
-            (*blank, tag, descent.view.vantage, prefix, rank, 0, id(descent), 0, 0, False, now, now)
+            (*blank, tag, descent.view.vantage, prefix, rank, 0, id(descent), 0, 0, 0, 0, now, now)
             for descent, tag, prefix, rank in new
         ]
         table["flow"][rows] = self._context.flows.steady_keys(table["prefix"][rows])
@@ -223,10 +232,18 @@ class Descents:
         hops = np.select([why == _DOWN, why == _UP], [down, past & -past], past)
         hops[it["is_odd"] | (it["sender"] >= 0)] = 0
 
-        if (goes_on := hops > 0).any():
-            self._send(rows[goes_on], hops[goes_on], why[goes_on])
-        if not goes_on.all():
-            self._end(rows[~goes_on])
+        goes = hops > 0
+        paces = [each.pace or Pace(len(rows)) for each in descents]
+        for n in own[it["has_room"]].tolist():
+            paces[n].room += 1
+        for at in np.flatnonzero(goes & (why == _DOWN)).tolist():
+            goes[at] = has_room = (pace := paces[own[at]]).room >= 1
+            pace.room -= has_room
+        self._rows["has_room"][rows] = goes & (why == _DOWN)
+        if goes.any():
+            self._send(rows[goes], hops[goes], why[goes])
+        if not hops.all():
+            self._end(rows[hops == 0])
 
     def _send(self, rows: Array, hops: Array, why: Array) -> None:
         """`hops` has a bit for each."""

@@ -522,7 +522,7 @@ class View:
         # Late errors come together or not at all, so each of several probes is charged for all.
         may_be_late = not trace.arrival and top >= trace.awaited and top > constants.OWN_HOPS
         refusing = len(hops) * constants.LATE_SHARE if may_be_late else 0.0
-        if record.has_refused and not (may_be_late or trace.arrival):  # but each may have been lost
+        if record.lost_refusals and not (may_be_late or trace.arrival):
             refusing = min(record.losing ** (1 + trace.sweeps), constants.LATE_SHARE)
         own = address, min(refusing, 1.0)
         return [
