@@ -60,9 +60,9 @@ class Learner:
             if kind is Kind.UNREACHABLES and not may_refuse:
                 continue
             if kind is not Kind.TOTAL:
-                gates.append(self._gate(router, bucket(kind, vantage), rate))
+                gates.append(self._gate(router, bucket(kind, vantage), kind, rate))
             if whole.hosted:
-                gates.append(self._gate(whole, (bucket(kind, vantage), rate), SHARED * rate))
+                gates.append(self._gate(whole, (bucket(kind, vantage), rate), kind, SHARED * rate))
         return gates
 
     def take_misses(self, misses: list[Miss]) -> None:
@@ -97,9 +97,11 @@ class Learner:
     def _router(self, address: Address) -> Router:
         return self._routers[address].router
 
-    def _gate(self, router: Router, key: Hashable, rate: float) -> Account:
+    def _gate(self, router: Router, key: Hashable, kind: Kind, rate: float) -> Account:
         gate = router.gates.get(key) or router.gates.setdefault(key, Account())
         self._routers.set_pace(gate, self._routers.learned(rate))
+        if kind is Kind.SOURCE:  # its burst takes up the chances that come true together
+            gate.theta = 0
         return gate
 
     def _judge(self, router: Router) -> None:

@@ -85,6 +85,8 @@ class Misses:
     def _suspect(self, probe_id: int, request: Request) -> None:
         flow, hop = request.flow, request.hop_limit
         chance, address = max([(c, a) for a, c in request.footprint if a], default=(0, None))
+        if address and chance <= PROBABLE:  # parallel links divide one router's
+            chance = sum(c for a, c in request.footprint if a and self._gauges.are_one(a, address))
         if chance <= PROBABLE and (flow.vantage, hop) in self._nameless:
             chance, address = 1.0, self._nameless[flow.vantage, hop]
         if not address or chance < SUSPECT or request.flags & (ALIAS | LIVE):
