@@ -9,7 +9,7 @@ import numpy as np
 from hopfleet.maps import index as ix
 from hopfleet.maps.answers import Kind
 from hopfleet.maps.arcs import rows_at
-from hopfleet.maps.arrays import NONE, Array, find, first_rows, hashed
+from hopfleet.maps.arrays import NONE, Array, find, first_rows, hashed, in_threads
 from hopfleet.maps.changes.alignment import Alignment, Side
 from hopfleet.maps.changes.endings import compare_endings
 from hopfleet.maps.changes.latency import compare_times
@@ -76,7 +76,7 @@ class Comparison:
 
     def judge(self, vantages: Array, prefixes: Array) -> Iterator[Verdicts]:
         """Both maps must have the pairs, which are by the new one's ids."""
-        return (self._judge(vantages[chunk], prefixes[chunk]) for chunk in chunks(len(prefixes)))
+        return in_threads(lambda at: self._judge(vantages[at], prefixes[at]), chunks(len(prefixes)))
 
     def _judge(self, vantages: Array, prefixes: Array) -> Verdicts:
         old, new = self.both.old, self.both.new

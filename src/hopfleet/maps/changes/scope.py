@@ -19,7 +19,7 @@ from hopfleet.maps.inference.listed import steps
 from hopfleet.maps.labels import is_traced
 from hopfleet.maps.paths import infer
 
-MOST_PAIRS, SAMPLED_PAIRS = 100_000, 20_000  # of more than the first, the second are compared
+MOST_PAIRS = 100_000  # of more, a random so many are compared
 
 
 class Only(msgspec.Struct, frozen=True):
@@ -118,7 +118,7 @@ class Scope:
             vantages = np.intersect1d(vantages, [*old.other_vantages(was_from), *now_from])
             prefixes = prefixes[np.isin(prefixes, np.append(old.other_prefixes(was_to), now_to))]
         total = len(vantages) * len(prefixes)
-        count = SAMPLED_PAIRS if total > MOST_PAIRS else total
+        count = min(total, MOST_PAIRS)
         drawn = np.random.default_rng(0).choice(total, count, replace=False)
         rows, columns = np.divmod(np.sort(drawn), max(len(vantages), 1))
         vantages, prefixes = vantages[columns].astype(np.int64), prefixes[rows]

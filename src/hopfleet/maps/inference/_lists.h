@@ -69,7 +69,7 @@ typedef struct {
 
 /* The list may grow meanwhile. */
 #define EACH(item, list)                                                                           \
-    for (Id item##_n = 0, item; item##_n < (list).count && (item = (list).at[item##_n], 1);          \
+    for (Id item##_n = 0, item; item##_n < (list).count && (item = (list).at[item##_n], 1);        \
          item##_n++)
 
 /* Leaves the items for which the condition holds. */
