@@ -303,6 +303,21 @@ def test_routers_before_one_address_on_a_lan_stay_apart(sketch, tmp_path):
     assert path_of(sketch.build(tmp_path), 1, 1) == "11 2 30 7"
 
 
+@pytest.mark.parametrize(
+    ("shared", "path"), [(9, "11 30 3|4 6"), ("2001:db8:bbbb::1", "11 30 3 6")]
+)
+def test_routers_before_an_exchanges_only_known_address_stay_apart(sketch, tmp_path, shared, path):
+    """An address of their own network would be one link's, and so make them one router."""
+    measure(sketch, 0, [1, 30, shared, 8], [1, 40, shared, 8], [1, 2, 7, 8])
+    one_router(sketch, shared, 7)
+    one_budget(sketch, 30, 40)
+    infer(sketch, 1, [11, 30, 3, 6])
+    for vantage, other in (0, [1, 30, 3, 6]), (2, [21, 40, 4, 6]):
+        sketch.probe(vantage, 1, other)
+        sketch.link(other)
+    assert path_of(sketch.build(tmp_path), 1, 1) == path
+
+
 def test_a_drain_counts_the_branches_that_a_pair_only_shares(sketch, tmp_path):
     measure(sketch, 0, [1, 2, 3, 50, 6], [1, 2, 4, 8, 51, 6])
     infer(sketch, 1, [11, 2, 3, 50, 6, 7])

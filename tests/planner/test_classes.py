@@ -3,6 +3,7 @@
 import pytest
 
 from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.lab.emulator.tables import Fate
 from hopfleet.maps.answers import Share
 from hopfleet.maps.reader import Map
 from hopfleet.maps.traffic import through_router
@@ -70,3 +71,13 @@ def test_a_prefix_with_one_side_of_a_balancer_has_no_way_round_it(tmp_path, monk
     assert drain.way_round.seen.pairs > 0
     assert Share(odd, 3) in drain.sole.prefixes + drain.way_round.inferred.prefixes
     assert drain.sole.pairs == 3 or not most
+
+
+@pytest.mark.parametrize("targets", [1, 3])
+def test_a_last_hop_that_only_one_branch_serves_gets_a_tree_of_its_own(tmp_path, targets):
+    drawing = Drawing().sites("core a|b join pe border agg edge", targets=30, fates=[Fate.ANSWERS])
+    drawing.sites("core a join pe border agg other", targets=targets, fates=[Fate.DARK])
+    result = play(drawing, tmp_path, one_origin=True)
+    assert result.path(0, 0) == "gw0 up0 core a|b join pe border agg edge"
+    paths = {result.path(0, 30 + n) for n in range(targets)}
+    assert paths == {"gw0 up0 core a join pe border agg other"}

@@ -28,6 +28,7 @@ from hopfleet.planner.tree import Tree
 
 SUSPECTS_AT_ONCE = 4  # and more in a large block; the first stranger accounts for most others
 FIRST_SIFTED = 256  # prefixes, by which a difference has shown how common it is
+IDLE_S = 10.0
 COHORTS_AT_ONCE = 4  # so that this is known before many more are asked
 
 
@@ -61,7 +62,7 @@ class Comparison:
 
     def __init__(self, tracer: Tracer, table: Table, tree: Tree, part: Part, prefixes: int) -> None:
         self._tracer, self._table, self._tree, self._size = tracer, table, tree, prefixes
-        self._panel = Panel(tracer, tree, part, prefixes)
+        self._panel = Panel(tracer, tree, part)
         self._contrast = Contrast(tracer, tree, self._panel, prefixes)
         if part is Part.OUTER and not tree.loops:
             self._contrast.mending = Group(tracer.tasks)
@@ -79,6 +80,7 @@ class Comparison:
         screen = tasks.spawn(self._screen(found, cohort, ends))
         self._screens = [*(each for each in self._screens if not each.done), screen]
         await screen
+        tasks.spawn(self._rest(screen))
         self._passed.append(cohort)
         while due := [each for each in self._passed if each.sifted < len(self._differences)]:
             self._passed = [k for k in self._passed if k.sifted == len(self._differences)]
@@ -119,6 +121,12 @@ class Comparison:
         if mending:
             await mending.finish()
 
+    async def _rest(self, last: Task[None]) -> None:
+        """Free the places, since a block stays open long after most of its prefixes have passed."""
+        await self._tracer.prober.sleep(IDLE_S)
+        if self._screens[-1] is last and all(each.done for each in self._screens):
+            self._panel.clear()
+
     async def _find_last_hops(self) -> None:
         """The map lists each one that the leader has met. Its tree may lack some, or take them
         for one router, since a search serves all trees."""
@@ -150,7 +158,7 @@ class Comparison:
                 examine(prefix, fork, met)
 
         await self._sift(found, cohort)
-        panel.extend()
+        panel.extend(len(cohort.prefixes))
         group.start(self._table.ask(self._tree, *panel.draw(cohort.prefixes), on_odd))
         prefixes = cohort.prefixes.tolist()
         if self._ready:  # the census has asked each at one inner place

@@ -55,7 +55,9 @@ class Contrast:
 
     def hear(self, place: Place, flow: Flow) -> Answer:
         tracer, tree = self._tracer, self._tree
-        if not (reply := tracer.hear(flow, flow.results[place.hop])):
+        if not (reply := tracer.hear(flow, result := flow.results[place.hop])):
+            # Flows that get past their end would use up a tight router's refusals.
+            place.is_vain |= bool(result.responder and tracer.prober.learned_rate(result.responder))
             return None
         is_leader = flow.prefix == tree.prefix
         if is_leader and self.mending and not place.is_mended:
@@ -85,7 +87,8 @@ class Contrast:
                 await tracer.test(tree, flow, place.hop, place.footprint, STEP, (tree.prefix,))
                 answers.append(self.hear(place, flow))
 
-        if flows <= self._credit and can_give(tracer.prober, place.likely[0].address):
+        has_room = not place.is_vain and can_give(tracer.prober, place.likely[0].address)
+        if has_room and flows <= self._credit:
             self._credit -= flows
             await tracer.tasks.gather(ask() for _ in range(flows))
         if len(answers) < flows:
@@ -110,7 +113,7 @@ class Contrast:
             sides = (
                 self._sample(k, place, flows * width // 2) for k in (self._tree.prefix, prefix)
             )
-            if place.is_vain or not all(samples := await tasks.gather(sides)):
+            if not all(samples := await tasks.gather(sides)):
                 return None
             own.update(samples[0])
             theirs.update(samples[1])

@@ -140,22 +140,24 @@ class _Paths:
 
 
 class Panel:
-    """The places on one part of a tree, for about so many `prefixes`.
+    """The places on one part of a tree.
 
     Each prefix gets a Latin hypercube sample: every probe from another vantage, and to another
     part of the way. So all prefixes together cover the tree, and each round draws them anew.
     """
 
-    def __init__(self, tracer: Tracer, tree: Tree, part: Part, prefixes: int) -> None:
+    def __init__(self, tracer: Tracer, tree: Tree, part: Part) -> None:
         self._tracer, self._tree, self._part = tracer, tree, part
         self._is_inner = part is Part.INNER
         self._allowance = tracer.allowance(tree.destination)
         each, more, most = EFFORT[part]
         self._each = min(each + more / tree.destination.prefixes, most) * self._allowance.thrift
-        wanted = int(self._each * prefixes / PROBES_A_VANTAGE) * (part is Part.OUTER)
-        self._wanted = max(wanted, FEWEST_VANTAGES)
-        self._vantages: set[int] = set()
         self._networks = tree.destination.networks | _last_network(tree)
+        self.clear()
+
+    def clear(self) -> None:
+        self._prefixes = 0
+        self._vantages: set[int] = set()
         self._places: list[Place] = []  # by vantage, and then by hop
         self._owners: list[int] = []  # of each place: the number of its vantage
         self._numbers: list[int] = []  # and of its router
@@ -170,11 +172,13 @@ class Panel:
         """Whether it lies beyond an outer panel, where answers depend on the last hop."""
         return not self._is_inner and network_of(at) in self._networks
 
-    def extend(self) -> None:
-        """Take in vantages that have joined the tree."""
+    def extend(self, prefixes: int = 0) -> None:
+        """Take in enough vantages for so many more."""
+        self._prefixes += prefixes * (self._part is Part.OUTER)
+        wanted = max(int(self._each * self._prefixes / PROBES_A_VANTAGE), FEWEST_VANTAGES)
         tracer, tree = self._tracer, self._tree
         doors = (tree.base or tree).doors
-        if (count := min(self._wanted, len(doors)) - len(self._vantages)) <= 0:
+        if (count := min(wanted, len(doors)) - len(self._vantages)) <= 0:
             return
         tree.refresh()
         others = [vantage for [(vantage, _)] in doors.values() if vantage not in self._vantages]
