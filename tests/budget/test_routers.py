@@ -37,3 +37,13 @@ def test_what_the_last_round_explored_starts_at_its_full_share(routers):
     hub, piece = routers[HUB].router, routers[PIECE].router
     assert rate_of(hub) == pytest.approx(50) and not hasattr(hub, "block")
     assert rate_of(piece) < 6 and hasattr(piece, "block")
+
+
+def test_the_parts_of_a_family_that_comes_apart_have_an_account_each(routers):
+    a, b, c, d = (bytes([0x30, n]) + bytes(14) for n in range(4))
+    routers.host({b: a, c: a, d: c})
+    assert len({routers[each].router.family for each in (a, b, c, d)}) == 1
+    routers.host({c: None})
+    families = [routers[each].router.family for each in (a, b, c, d)]
+    assert families[0] is families[1] is not families[2] is families[3]
+    assert families[0].slot_s == families[2].slot_s == 1 / 50

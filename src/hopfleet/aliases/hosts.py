@@ -6,6 +6,7 @@ balancer lie in one place too. They get shares of their own once their links hav
 
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
+from functools import cache
 from itertools import islice
 from typing import NamedTuple
 
@@ -84,6 +85,8 @@ class Hosts:
         identities, due = self._identities, list(islice(self._due, round(effort * LOOKS_PER_CALL)))
         for address in due:
             del self._due[address]
+        # Identities stand still during one call, and a hub is many others' candidate.
+        self._columns_of, self._weight = cache(self._find_columns), cache(self._find_weight)
         looked = {each: self._weigh(each) for each in dict.fromkeys(map(identities.name_of, due))}
         changed: dict[Address, Address | None] = {}
         standings = {}
@@ -206,9 +209,9 @@ class Hosts:
         onward = {far: None for near in columns for far in self._steps.after[near]}
         return list(onward)[:COMPARED_STEPS]
 
-    def _columns_of(self, identity: Address) -> list[int]:
+    def _find_columns(self, identity: Address) -> list[int]:
         members = self._identities.members(identity)
         return [self._columns[each] for each in members if each in self._columns]
 
-    def _weight(self, identity: Address) -> int:
+    def _find_weight(self, identity: Address) -> int:
         return max(map(self._counts[2].item, self._columns_of(identity)), default=0)

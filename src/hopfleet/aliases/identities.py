@@ -174,13 +174,15 @@ class Identities:
     def are_apart(self, a: Address, b: Address) -> bool:
         """Whether one flow has met both identities in a row, or alias probes tell them apart."""
         one, other = self._group(a), self._group(b)
+        if one.signals and other.signals:
+            # A router may have a counter for each line card, but it has only one common source.
+            is_counted = one.signals & Signals.COUNTER.value
+            if differ(one.signals, other.signals):
+                return True
+            if not is_counted and (self.has_aliases(a) or self.has_aliases(b)):
+                return True
         beside = (each for node in one.nodes() for each in self._graph.beside(node))
-        is_linked = any(self._groups.of[each] is other for each in beside)
-        if is_linked or not (one.signals and other.signals):
-            return is_linked
-        # A router may have a counter for each line card, but it has only one common source.
-        is_claimed = not one.signals & Signals.COUNTER and any(map(self.has_aliases, (a, b)))
-        return is_claimed or differ(one.signals, other.signals)
+        return other in map(self._groups.of.__getitem__, beside)
 
     def are_close(self, a: Address, b: Address) -> bool:
         """Whether the two identities, or their neighbours, have an address block in common."""

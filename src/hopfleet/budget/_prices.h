@@ -3,6 +3,7 @@
 
 #define SURE 0.85
 #define HOP_RESULTS 1500 /* after so many, a hop limit's rate grows with them */
+#define YOUNG_REPLIES 1000
 #define SHADOW_PART 0.85 /* of a router's slots, since no reply tells when probes get there */
 
 /* A certain probe takes one slot, and any other its effective bandwidth. See `pace.Pace`. */
@@ -84,8 +85,8 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
             return -1;
         if (flags & ALIAS && flags & ECHO) entry->chance = 0; /* it draws no error there */
         if (router->is_unsettled) unproven += entry->chance;
-        /* A young piece goes first, as a few replies may show that it need not wait there. */
-        int is_young = router->allowance_s > router->slot_s && entry->chance > PROBABLE;
+        /* A young piece goes first, as more replies may show that it need not wait there. */
+        int is_young = router->head && router->replies < YOUNG_REPLIES && entry->chance > PROBABLE;
         add_shared(entries, router->family, entry->chance, is_young ? 1 : 2);
         add_shared(entries, router->block, entry->chance, 2);
     }

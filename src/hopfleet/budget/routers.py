@@ -307,29 +307,44 @@ class Routers(dict[Address, Interface]):
                 host.hosted += family
                 for each in family:
                     each.hosted_by = host
-        for piece in dict.fromkeys([*(piece.whole for piece in pieces), *pieces]):
+        taken: set[Account] = set()
+        for whole in (wholes := dict.fromkeys(piece.whole for piece in pieces)):
+            if whole.hosted:
+                self._open_family(whole, taken)
+        for piece in wholes | dict.fromkeys(pieces):
             self._share_accounts(piece)
             self.review(piece)
 
-    def _share_accounts(self, router: Router) -> None:
-        whole = router.whole
-        if whole.hosted and not hasattr(whole, "family"):
+    def _open_family(self, whole: Router, taken: set[Account]) -> None:
+        """Only one part of a family that has come apart keeps its account."""
+        before = getattr(whole, "family", whole)
+        if before is whole or before in taken:
             whole.family = Account()
-            whole.family.owe(whole.owed_s(self.now), self.now)
-        if router.hosted:
-            self.set_pace(router.family, self.usual)
-        if router is not whole and hasattr(router, "block") and not hasattr(router, "family"):
-            # A hub whose addresses keep coming to light makes way for their first replies.
-            whole.family.owe(router.replies * self.usual.slot_s, self.now)
-        for name in "family", "block", "head":
-            if hasattr(router, name) and not (name == "family" and router.hosted):
+            whole.family.owe(before.owed_s(self.now) * _slot_part(before), self.now)
+        taken.add(whole.family)
+        self.set_pace(whole.family, self.usual)
+
+    def _share_accounts(self, router: Router) -> None:
+        whole, was_new = router.whole, hasattr(router, "block") and not hasattr(router, "family")
+        for name in ("block", "head") if router.hosted else ("block", "head", "family"):
+            if hasattr(router, name):
                 delattr(router, name)
         if router is not whole:
             router.family, router.head = whole.family, whole.face
+            # A hub whose addresses keep coming to light makes way for their first replies.
+            whole.family.owe(was_new * router.replies * self.usual.slot_s, self.now)
         if not (router.name or router.is_located or whole.is_located):
-            block = router.identity[:BLOCK_BYTES]
-            if block not in self._blocks:
-                self._blocks[block] = self._stand_in(block)
-            router.head, router.block = self._blocks[block], self._blocks[block].router
-            shares = BESIDE_PART * max(self._block_sizes[block] / BLOCK_ADDRESSES, 1)
-            router.block.slot_s = self.usual.slot_s / shares
+            router.head = self._newcomers(router.identity[:BLOCK_BYTES])
+            router.block = router.head.router
+
+    def _newcomers(self, block: bytes) -> Interface:
+        if block not in self._blocks:
+            self._blocks[block] = self._stand_in(block)
+        shares = BESIDE_PART * max(self._block_sizes[block] / BLOCK_ADDRESSES, 1)
+        self._blocks[block].router.slot_s = self.usual.slot_s / shares
+        return self._blocks[block]
+
+
+def _slot_part(account: Account) -> float:
+    """Of the time that is booked there, the part that the probes would take at the full share."""
+    return account.slot_s / max(account.slot_s, account.allowance_s)
