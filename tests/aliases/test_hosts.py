@@ -4,7 +4,7 @@ from itertools import count, pairwise
 
 import numpy as np
 
-from hopfleet.aliases.hosts import EXPLORED_REPLIES, Hosts
+from hopfleet.aliases.hosts import EXPLORED_REPLIES, Hosts, Standing
 from hopfleet.aliases.identities import Identities
 from hopfleet.budget._calendar import pack_answers
 from hopfleet.core.addresses import parse
@@ -148,12 +148,8 @@ def test_a_router_that_few_vantages_see_is_not_proved_whole():
     sketch, router = Sketch(), end("a", 0, 1)
     sketch.path(router, end("b", 0, 1))
     sketch.hear(router, replies=EXPLORED_REPLIES)
-    assert sketch.booked(router) == [router] and sketch.located[router] == (
-        4 / 8,
-        True,
-        False,
-        False,
-    )
+    assert sketch.booked(router) == [router]
+    assert sketch.located[router] == Standing(4 / 8, is_located=True)
 
 
 def test_an_ingress_finds_its_router_before_any_link_is_proved():
@@ -195,3 +191,11 @@ def test_an_egress_that_is_merged_into_another_router_is_still_booked_at_its_own
     sketch.hear(stray, *(end("a", egress, 1) for egress in range(3)), replies=EXPLORED_REPLIES)
     assert sketch.booked(stray)[0] == sketch.booked(other)[0] != sketch.booked(end("a", 0, 1))[0]
     assert sketch.share(stray, end("a", 0, 1))
+
+
+def test_two_last_hops_whose_prefixes_loop_are_no_egresses_of_one_router():
+    sketch, edges = Sketch(), [end("a", link, 2) for link in range(2)]
+    for link, edge in enumerate(edges):
+        sketch.path(end("b", 0, 1), edge, end("a", link, 1), edge)
+    sketch.hear(*edges, replies=EXPLORED_REPLIES)
+    assert not sketch.share(*edges)

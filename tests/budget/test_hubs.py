@@ -1,7 +1,6 @@
 """Whole rounds through an unlisted hub of many addresses that gives no alias signal."""
 
 from dataclasses import replace
-from itertools import product
 
 import numpy as np
 import pytest
@@ -49,7 +48,8 @@ def scattered(network):
     return replace(network, addresses=addresses, by_address=network.by_address[order])
 
 
-@pytest.mark.parametrize(("hub", "echoes"), product(HUBS, [False, True]))
+@pytest.mark.parametrize("echoes", [False, True])
+@pytest.mark.parametrize("hub", HUBS)
 def test_it_is_not_overrun(tmp_path, hub, echoes):
     drawing = HUBS[hub]()
     network = scattered(drawing.set(" ".join(drawing.names), echoes=echoes).network())

@@ -47,3 +47,13 @@ def test_the_parts_of_a_family_that_comes_apart_have_an_account_each(routers):
     families = [routers[each].router.family for each in (a, b, c, d)]
     assert families[0] is families[1] is not families[2] is families[3]
     assert families[0].slot_s == families[2].slot_s == 1 / 50
+
+
+@pytest.mark.parametrize(("is_lodger", "rate"), [(True, 500), (False, 50)])
+def test_hundreds_that_have_only_their_place_in_common_are_several_routers(
+    routers, is_lodger, rate
+):
+    pieces = [bytes([0x30, n]) + bytes(14) for n in range(240)]
+    routers.admit(dict.fromkeys(pieces, Standing(is_lodger=is_lodger)))
+    routers.host(dict.fromkeys(pieces, HUB))
+    assert 1 / routers[HUB].router.family.slot_s == pytest.approx(rate)

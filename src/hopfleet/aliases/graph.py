@@ -103,9 +103,10 @@ class Graph:
         return [*self._before[node], *self._after[node]]
 
     def may_face_onward(self, node: Node) -> bool:
-        """Whether it leads to the other end of its own link, or to a router that hides that."""
-        mate = self._mate.get(node)
-        return any(n == mate or n in self.egress or self.is_stand_in(n) for n in self._after[node])
+        """Whether it leads to the other end of its own link, or to a router that hides that.
+        A loop's step back does not count."""
+        mate, onward = self._mate.get(node), self._after[node].keys() - self._before[node].keys()
+        return any(n == mate or n in self.egress or self.is_stand_in(n) for n in onward)
 
     def is_stand_in(self, node: Node) -> bool:
         return self.addresses[node].startswith(SILENT_LAN)

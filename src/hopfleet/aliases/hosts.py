@@ -38,6 +38,7 @@ class Standing(NamedTuple):
     is_located: bool = False  # it could be compared with the others
     is_settled: bool = False  # and that has left no doubt about its host
     is_whole: bool = False  # no other piece of its router can stay unnoticed
+    is_lodger: bool = False  # it has nothing in common with its host but the place
 
 
 class Hosts:
@@ -94,8 +95,7 @@ class Hosts:
             if not columns or identities.is_listed(identity):
                 continue
             position, replies = self._positions.of(columns), self._counts[0, columns].sum()
-            host, is_alone = self._find_host(identity, columns, position)
-            standings[identity] = self._standing(identity, columns, position, host, is_alone)
+            host, standings[identity] = self._judge(identity, columns, position)
             if host and host != self._hosts.get(identity):
                 changed[identity] = self._hosts[identity] = host
             elif not host and identity in self._hosts and replies >= LOCATED_REPLIES:
@@ -114,39 +114,32 @@ class Hosts:
             weights[column] = total + earlier
         return columns
 
-    def _standing(
-        self,
-        identity: Address,
-        columns: list[int],
-        position: Position,
-        host: Address | None,
-        is_alone: bool,
-    ) -> Standing:
+    def _judge(
+        self, identity: Address, columns: list[int], position: Position
+    ) -> tuple[Address | None, Standing]:
         identities, weight = self._identities, self._weight(identity)
-        is_whole = self._is_explored(identity) and (
+        host, is_alone, is_lodger = None, True, False
+        is_explored = self._is_explored(identity)
+        for other, is_alike in self._in_its_place(identity, columns, position):
+            if identities.are_apart(identity, other):
+                continue
+            is_alone = False
+            is_kindred = is_alike or all(map(identities.may_be_egresses, (identity, other)))
+            is_parted = not is_kindred and is_explored and self._is_explored(other)
+            if not is_parted and 2 * self._weight(other) >= weight:  # pieces grow side by side
+                # A hub's many ingresses differ from a site's last hops in who sees them.
+                is_seen_beside = self._positions.share_a_vantage(position, self._columns_of(other))
+                host, is_lodger = other, is_seen_beside and not is_kindred
+                break
+        is_whole = is_explored and (
             identities.has_aliases(identity)
             or (is_alone and position.is_comparable and identities.leads_on(identity))
         )
         leads_on = any(map(self._steps.after.get, columns))
         is_located = position.is_comparable or weight * (1 + leads_on) >= LOCATED_REPLIES
-        is_settled = is_whole or (position.is_echoed and (is_alone or host is not None))
-        return Standing(position.seen_by, is_located, is_settled, is_whole)
-
-    def _find_host(
-        self, identity: Address, columns: list[int], position: Position
-    ) -> tuple[Address | None, bool]:
-        """And whether it is alone in its place."""
-        is_alone = True
-        for other, is_alike in self._in_its_place(identity, columns, position):
-            if self._identities.are_apart(identity, other):
-                continue
-            is_alone, pair = False, (identity, other)
-            is_parted = not is_alike and all(map(self._is_explored, pair))
-            if is_parted and not all(map(self._identities.may_be_egresses, pair)):
-                continue
-            if 2 * self._weight(other) >= self._weight(identity):  # pieces grow side by side
-                return other, False
-        return None, is_alone
+        is_clear = is_alone or (host is not None and not is_lodger)
+        is_settled = is_whole or (position.is_echoed and is_clear)
+        return host, Standing(position.seen_by, is_located, is_settled, is_whole, is_lodger)
 
     def _in_its_place(
         self, identity: Address, columns: list[int], position: Position

@@ -194,7 +194,8 @@ class Identities:
 
     def _may_be_egress(self, node: Node) -> bool:
         """An ingress follows one router, unless it is on a LAN."""
-        before = {self._groups.of[near] for near in self._graph.before(node)}
+        back = self._graph.after(node)
+        before = {self._groups.of[near] for near in self._graph.before(node) if near not in back}
         is_shared = len(before) > 1 and not self._graph.subnet[node].may_be_lan
         return is_shared or self._graph.may_face_onward(node)
 

@@ -50,6 +50,9 @@ class Position(NamedTuple):
         """Any two such positions have rows in common."""
         return self.is_echoed or self.seen_by > 0.5
 
+    def only(self, kept: NDArray[np.bool_]) -> "Position":
+        return Position(self.rows[kept], self.places[kept], self.seen_by, False)
+
 
 class Positions:
     """A row for each landmark's Echoes and each vantage's errors, and a column for each address."""
@@ -101,10 +104,11 @@ class Positions:
 
     def echo_apart(self, position: Position, columns: list[int]) -> bool:
         """Whether most landmarks' round trips differ. Replies may take different ways back."""
-        echoes = int(position.rows.searchsorted(LANDMARKS))
-        own = position._replace(rows=position.rows[:echoes], places=position.places[:echoes])
-        agreed, common = self.compare(own, columns, are_as_far)
+        agreed, common = self.compare(position.only(position.rows < LANDMARKS), columns, are_as_far)
         return 2 * agreed < common
+
+    def share_a_vantage(self, position: Position, columns: list[int]) -> bool:
+        return self.compare(position.only(position.rows >= LANDMARKS), columns)[1] > 0
 
     def compare(
         self,

@@ -23,6 +23,8 @@ BLOCK_ADDRESSES = 400
 # the vantages that see it, and such pieces' parts add up to one. On top comes a little to start on,
 # which grows with its replies, since those tie pieces.
 FIRST_PART, PART_PER_REPLY = 0.1, 1 / 700
+# More than so many in one place, with nothing else in common, are a site with several routers.
+LODGERS_PER_SHARE = 24
 
 # Probes start at what fits beside the tightest router that has answered. But a round must end.
 MOST_TIGHTNESS = 5.0
@@ -210,7 +212,7 @@ class Routers(dict[Address, Interface]):
         if not router.addresses:
             return
         load = router.replies + router.queued
-        router.pushed += (router.replies - router.reviewed) * bool(router.waiting)
+        router.pushed += max(router.replies - router.reviewed, 0) * bool(router.waiting)
         router.reviewed = router.replies
         router.review_replies = router.replies * (1 + REVIEW_GROWTH) + LEAST_REVIEW_STEP
         if self.is_wary and router.pushed < PUSHED_REPLIES:
@@ -251,6 +253,9 @@ class Routers(dict[Address, Interface]):
         its load, and a learned limit must not let them ask more of every other router."""
         family = whole, *whole.hosted
         load_s = sum([each.replies + each.queued for each in family]) * whole.pace.slot_s
+        if whole.hosted and whole.family.slot_s < self.usual.slot_s:
+            own_s = (whole.replies + whole.queued) * whole.pace.slot_s
+            load_s = max(load_s * whole.family.slot_s / self.usual.slot_s, own_s)
         for each in family:
             self.heated[each.identity] = max(load_s, self._limited_s(each) if each.limits else 0)
         if load_s > self.hottest_s or whole is self._hottest:
@@ -323,6 +328,8 @@ class Routers(dict[Address, Interface]):
             whole.family.owe(before.owed_s(self.now) * _slot_part(before), self.now)
         taken.add(whole.family)
         self.set_pace(whole.family, self.usual)
+        lodgers = sum([piece.standing.is_lodger for piece in whole.hosted])
+        whole.family.slot_s /= max(lodgers / LODGERS_PER_SHARE, 1)
 
     def _share_accounts(self, router: Router) -> None:
         whole, was_new = router.whole, hasattr(router, "block") and not hasattr(router, "family")
@@ -332,7 +339,7 @@ class Routers(dict[Address, Interface]):
         if router is not whole:
             router.family, router.head = whole.family, whole.face
             # A hub whose addresses keep coming to light makes way for their first replies.
-            whole.family.owe(was_new * router.replies * self.usual.slot_s, self.now)
+            whole.family.owe(was_new * router.replies * whole.family.slot_s, self.now)
         if not (router.name or router.is_located or whole.is_located):
             router.head = self._newcomers(router.identity[:BLOCK_BYTES])
             router.block = router.head.router

@@ -130,8 +130,8 @@ class Keeper:
         routers = self.calendar.routers
         routers.now, self.busy = now, not verdict.is_current
         routers.identify(verdict.identities)
-        routers.host(verdict.hosts)
         routers.admit(verdict.standings)
+        routers.host(verdict.hosts)
         self._hosts += [(piece, host or piece) for piece, host in verdict.hosts.items()]
 
     def identities(self, now: float) -> list[RouterLoad]:
