@@ -185,3 +185,10 @@ def test_a_router_in_the_place_of_tight_ones_is_not_slowed():
     asked = []
     ask(20, lambda at, *_: not asked.append(at), counter)
     assert len(asked) > 400
+
+
+def test_pieces_without_a_limit_share_one_routers_slots():
+    counter, asked = new_counter(), []
+    counter.calendar.routers.host({PIECE: ROUTER})
+    ask(10, lambda at, *_: not asked.append(at), counter, routers=(ROUTER, PIECE))
+    assert 300 < len(asked) <= 500

@@ -89,6 +89,9 @@ class Misses:
             chance = sum(c for a, c in request.footprint if a and self._gauges.are_one(a, address))
         if chance <= PROBABLE and (flow.vantage, hop) in self._nameless:
             chance, address = 1.0, self._nameless[flow.vantage, hop]
+        if refuser := self._outlook.refuser_of(request):
+            chance, address = 1.0, refuser
+            request.flags |= BEYOND
         if not address or chance < SUSPECT or request.flags & (ALIAS | LIVE):
             return
         if not self._outlook.may_have_dropped(request, address):

@@ -58,6 +58,7 @@ class Outlook:
         self._silent: defaultdict[Address, int] = defaultdict(int)
         # By prefix: a router that has refused it, and from which hop limit on.
         self._refusers: dict[int, tuple[Address, int]] = {}
+        self._refusals: dict[tuple[int, int], tuple[Address, int]] = {}  # by vantage too
         self._expiries: set[tuple[Address, int, int]] = set()  # at tight routers: vantage and hop
         self._unrefused: set[int] = set()  # prefixes that cost no Unreachables
         self._bursts: dict[bytes, int] = {}  # by origin
@@ -166,6 +167,10 @@ class Outlook:
         flow, hop, gauges = request.flow, request.hop_limit, self._gauges
         if not gauges.has_dear_refusers:
             return None
+        own = flow.target if request.flags & ALIAS and flow.method is Method.UDP else None
+        for address in filter(None, [self.refuser_of(request), own]):
+            if gauges.learned_rate(address, LimitKind.UNREACHABLES):
+                return address
         refuser, hops = self._refusers.get(flow.prefix, (None, 0))
         if toward(flow) in self._unrefused and not refuser:
             return None
@@ -181,6 +186,11 @@ class Outlook:
             if is_limited and (may_pass or (refuser and hop >= hops)):
                 return address
         return None
+
+    def refuser_of(self, request: Request) -> Address | None:
+        """One that has refused its prefix to its vantage, no further than the probe goes."""
+        refuser, hops = self._refusals.get((request.flow.prefix, request.flow.vantage), (None, 0))
+        return refuser if request.hop_limit >= hops else None
 
     def take_hop(self, flow: Flow, result: Result) -> None:
         if result.responder and self._gauges.learned_rate(result.responder):
@@ -198,6 +208,8 @@ class Outlook:
         if result.responder and not is_from_host(result) and flow.prefix != NO_PREFIX:
             is_forwarded = result.code == ADDRESS_UNREACHABLE  # so not if it expires there
             self._refusers[flow.prefix] = result.responder, distance(result) + is_forwarded
+            if self._gauges.has_dear_refusers:
+                self._refusals[flow.prefix, flow.vantage] = self._refusers[flow.prefix]
             if budget := self._listed.get(result.responder):
                 self._bursts[self.origin(flow)] = min(budget.burst, self.burst_toward(flow))
 
