@@ -192,3 +192,11 @@ def test_pieces_without_a_limit_share_one_routers_slots():
     counter.calendar.routers.host({PIECE: ROUTER})
     ask(10, lambda at, *_: not asked.append(at), counter, routers=(ROUTER, PIECE))
     assert 300 < len(asked) <= 500
+
+
+def test_a_router_that_loses_an_interface_keeps_its_first_rate():
+    counter = among_tight_routers(Kind.TOTAL, 10)
+    (routers := counter.calendar.routers).identify({PIECE: ROUTER})
+    counter.book(claim(n, [(ROUTER, 1.0)]) for n in range(100))
+    routers.identify({PIECE: PIECE})
+    assert routers[ROUTER].router.slot_s == pytest.approx(0.1)
