@@ -303,19 +303,23 @@ def test_routers_before_one_address_on_a_lan_stay_apart(sketch, tmp_path):
     assert path_of(sketch.build(tmp_path), 1, 1) == "11 2 30 7"
 
 
-@pytest.mark.parametrize(
-    ("shared", "path"), [(9, "11 30 3|4 6"), ("2001:db8:bbbb::1", "11 30 3 6")]
-)
-def test_routers_before_an_exchanges_only_known_address_stay_apart(sketch, tmp_path, shared, path):
+@pytest.mark.parametrize(("shared", "branches"), [(90, "30|40"), ("2001:db8:bbbb::1", "30")])
+def test_an_exchanges_only_known_address_joins_no_routers(sketch, tmp_path, shared, branches):
     """An address of their own network would be one link's, and so make them one router."""
-    measure(sketch, 0, [1, 30, shared, 8], [1, 40, shared, 8], [1, 2, 7, 8])
-    one_router(sketch, shared, 7)
+    measure(sketch, 0, [10, 30, shared, 80], [10, 40, shared, 80], [10, 20, 70, 80])
+    one_router(sketch, shared, 70)
     one_budget(sketch, 30, 40)
-    infer(sketch, 1, [11, 30, 3, 6])
-    for vantage, other in (0, [1, 30, 3, 6]), (2, [21, 40, 4, 6]):
-        sketch.probe(vantage, 1, other)
-        sketch.link(other)
-    assert path_of(sketch.build(tmp_path), 1, 1) == path
+    infer(sketch, 1, [110, 10, 30, 50])
+    assert path_of(sketch.build(tmp_path), 1, 1) == f"110 10 {branches} 50"
+
+
+def test_no_diamond_is_lent_through_an_egress(sketch, tmp_path):
+    """30 and 31 are the ends of one link. Toward another tree, that router may leave by another."""
+    measure(sketch, 0, [10, 20, 50, 60], [10, 20, 30, 31, 60])
+    measure(sketch, 2, [10, 20, 40, 80])
+    one_budget(sketch, 30, 40)
+    infer(sketch, 1, [110, 20, 50, 60, 70])
+    assert path_of(sketch.build(tmp_path), 1, 1) == "110 20 50 60 70"
 
 
 def test_a_drain_counts_the_branches_that_a_pair_only_shares(sketch, tmp_path):

@@ -23,6 +23,7 @@ from hopfleet.maps.arrays import (
     run_starts,
     search,
 )
+from hopfleet.maps.building.branching.nodes import egresses
 from hopfleet.maps.building.branching.steps import tree_ranges
 from hopfleet.maps.building.branching.vetoes import surprise
 from hopfleet.maps.inference._engine import REACH
@@ -45,6 +46,18 @@ def find_diamonds(index: ix.Index, flows: Array, pool: Executor) -> tuple[ix.For
     key = ix.pair_key(near_of(index.arcs.key[ix.high(leads)]), ix.low(leads))
     order = key.argsort()
     return forks, ix.Leads(key[order], ix.high(leads[order]).astype(np.int32))
+
+
+def without_egresses(index: ix.Index, forks: ix.Forks, identity: Array) -> ix.Forks:
+    """A router that answers from its egress is a node for each next hop. Which of those a tree
+    takes is that router's own choice, of which another tree's diamond says nothing."""
+    near, far = near_of(index.arcs.key), far_of(index.arcs.key)
+    _, router, parts = np.unique(
+        ix.pair_key(near, identity[far]), return_inverse=True, return_counts=True
+    )
+    is_egress = (parts[router] > 1) & np.isin(far, index.nodes.node[egresses(index)])
+    is_egress &= np.bincount(near, minlength=len(identity))[far] == 1
+    return ix.Forks(forks.key[~is_egress[forks.arc]], forks.arc[~is_egress[forks.arc]])
 
 
 class _Trees:

@@ -10,7 +10,7 @@ from hopfleet.maps import index as ix
 from hopfleet.maps.arcs import find_arcs, find_entrances
 from hopfleet.maps.arrays import Array
 from hopfleet.maps.building.branching.crowding import find_company, find_cuts
-from hopfleet.maps.building.branching.diamonds import find_diamonds
+from hopfleet.maps.building.branching.diamonds import find_diamonds, without_egresses
 from hopfleet.maps.building.branching.faces import find_faces
 from hopfleet.maps.building.branching.mending import mend
 from hopfleet.maps.building.branching.nodes import find_nodes
@@ -48,6 +48,7 @@ def with_branches(index: ix.Index, identity: Array, pool: Executor) -> ix.Index:
     company = pool.submit(find_company, index, taken)
     unused, wavering = pool.submit(find_unused, index, taken), pool.submit(find_wavering, index)
     forks, leads = find_diamonds(index, flows, pool)
+    forks = without_egresses(index, forks, identity)
     index = replace(index, forks=forks, leads=leads, company=company.result())
     return replace(
         index, unused=unused.result(), cuts=find_cuts(index, taken), wavering=wavering.result()

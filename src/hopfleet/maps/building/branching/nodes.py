@@ -55,7 +55,7 @@ def find_nodes(index: ix.Index, identity: Array, ends: Array, views: Array) -> A
     # All that precedes an ingress is one router, but many precede a loopback, a LAN or an egress.
     after, a, b = neighbours(distinct(ix.pair_key(far, kinds.router[near])[gap == 0]))
     telling = ~_is_shared(index, far[gap == 0], after[kinds.differ(a, b)])[after]
-    telling &= ~_may_be_egress(index, identity, near[gap == 0], far[gap == 0])[after]
+    telling &= ~np.isin(identity[after], identity[egresses(index)])
     after, a, b = after[telling], a[telling], b[telling]
     generous = parted(_with_last_hops(kinds, _joined(kinds.router, a, b), near, ends))
     wiring = kinds.router[near[gap == 0]], far[gap == 0]
@@ -121,11 +121,11 @@ def _may_be_exchange(index: ix.Index, near: Array, far: Array) -> Array:
     return ~np.isin(network, network[near][network[near] == network[far]])
 
 
-def _may_be_egress(index: ix.Index, identity: Array, near: Array, far: Array) -> Array:
-    """For each address: whether one of its identity was followed by the other end of its link."""
-    ends = (packed(index.addresses.address[each]) for each in (near, far))
-    is_egress = np.fromiter(map(share_a_link, *ends), bool, len(near))
-    return np.isin(identity, identity[near[is_egress]])
+def egresses(index: ix.Index) -> Array:
+    """The addresses that were followed by the other end of their own link."""
+    links = index.links.take((index.links.doubt == 0) & (index.links.gap == 0))
+    ends = (packed(index.addresses.address[each]) for each in (links.near, links.far))
+    return np.compress(np.fromiter(map(share_a_link, *ends), bool, len(links.near)), links.near)
 
 
 def _sole_ties(near: Array, far: Array, count: int) -> Array:
