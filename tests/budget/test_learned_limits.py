@@ -198,5 +198,16 @@ def test_a_router_that_loses_an_interface_keeps_its_first_rate():
     counter = among_tight_routers(Kind.TOTAL, 10)
     (routers := counter.calendar.routers).identify({PIECE: ROUTER})
     counter.book(claim(n, [(ROUTER, 1.0)]) for n in range(100))
+    for _ in range(10):
+        counter.now += 0.1
+        counter.book([])
     routers.identify({PIECE: PIECE})
     assert routers[ROUTER].router.slot_s == pytest.approx(0.1)
+
+
+def test_one_tight_router_in_thousands_slows_no_other():
+    routers = (calendar := new_counter().calendar).routers
+    calendar.credit({bytes([32, 1]) + n.to_bytes(14): 1 for n in range(2_000)})
+    calendar.learner.restore([(PIECE, Kind.TOTAL, 10, 0)])
+    calendar.credit({ROUTER: 1})
+    assert routers[ROUTER].router.slot_s == routers.usual.slot_s

@@ -9,7 +9,7 @@ from hopfleet.budget import drops
 from hopfleet.budget._calendar import Account, Interface
 from hopfleet.budget.limits import Limit, Limits, bucket
 from hopfleet.budget.misses import Misses
-from hopfleet.budget.routers import Router, Routers
+from hopfleet.budget.routers import PUSHED_REPLIES, Router, Routers
 from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.bookings import Miss
 from hopfleet.core.findings import LimitKind as Kind
@@ -17,6 +17,7 @@ from hopfleet.core.findings import LimitRow
 
 FITTED_REPLIES = 512  # of a router, by which its misses are judged
 REST_S, FIRST_REST = 1.0, 8  # after so many misses; each further rest takes twice as many
+TIGHT_SHARE = 0.002  # of the routers, from which on any other may be tight too
 SETBACK = 20  # of the replies by which a router earns its share where some are tight, for a miss
 RESTORED_PATIENCE = 200  # at least
 SHARED = 1.6  # times one's share, for all pieces with one limit that may be one router
@@ -69,7 +70,7 @@ class Learner:
         due = {self._router(self._again.pop()): None} if self._again else {}
         for miss in misses:
             self._missed[(router := self._router(miss[0])).identity] += 1
-            if self._limits and router.pushed:
+            if self._routers.is_wary and 0 < router.pushed < PUSHED_REPLIES:
                 router.pushed = max(router.pushed - SETBACK, 0)
                 self._routers.review(router)
             if self._misses.add(miss):
@@ -221,7 +222,7 @@ class Learner:
         self._limits[limits.address] = limits
         if not limits.standing:
             del self._limits[limits.address]
-        self._routers.is_wary = bool(self._limits)
+        self._routers.is_wary = len(self._limits) > TIGHT_SHARE * len(self._routers.by_identity)
         for kind in Kind:
             if (limit := limits.standing.get(kind)) != self._told.get((limits.address, kind)):
                 self._tell(limits.address, kind, limit)
