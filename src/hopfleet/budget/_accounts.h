@@ -8,7 +8,6 @@
 #define WINDOW_S 0.1 /* how far beyond its earliest slot a claim may book */
 #define MOST_DEBT_S 3.0
 #define UNLIKELY 0.25 /* such claims cost a router less than a slot, and go first there */
-#define STREAM_SLACK_S 0.05 /* a stream's may end so much later, to fit in with the routers' */
 #define SLIGHT_S 0.002 /* a booking that costs less passes an account's queue */
 #define COPIED_REPLIES 30 /* whose copies the next probes pay for */
 #define ROUNDING_S 1e-7
@@ -169,10 +168,6 @@ static void *grown(void *items, int *room, size_t size) {
 
 static double grain(double at) { return (long long)(at / GRAIN_S) * GRAIN_S; }
 
-static double slack_s(const Timeline *a) {
-    return a->ob_base.ob_type == &StreamType ? STREAM_SLACK_S : GRAIN_S;
-}
-
 static int first_span_after(const Timeline *a, double at) {
     if (!a->taken || a->free_at < at) return a->taken;
     const Span *first = a->spans;
@@ -195,7 +190,7 @@ static double earliest(const Timeline *a, double at, double cost_s) {
     double from = grain(at);
     if (!a->taken || a->free_at < from) return at;
     for (int first = first_span_after(a, from);;) {
-        double late_s = finish(a, first, from, cost_s) - (at + cost_s + slack_s(a));
+        double late_s = finish(a, first, from, cost_s) - (at + cost_s + GRAIN_S);
         if (!(late_s > ROUNDING_S)) return at;
         from = grain(at += late_s);
         while (first < a->taken && a->spans[first].end < from) first++;

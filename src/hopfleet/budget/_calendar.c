@@ -14,7 +14,7 @@ static int commit(Claim *claim, const Entries *entries, double arrival, double n
         if (entry->face) claim->booked_at |= bloom(entry->account, claim, i);
         /* The invariant: every booking has time of its own, right where it arrives. */
         double end = take(entry->line, grain(arrival), entry->cost_s, now);
-        if (end > arrival + entry->cost_s + slack_s(entry->line) + 2 * ROUNDING_S) {
+        if (end > arrival + entry->cost_s + GRAIN_S + 2 * ROUNDING_S) {
             PyErr_SetString(PyExc_AssertionError, "a calendar was overbooked");
             return -1;
         }

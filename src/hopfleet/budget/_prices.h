@@ -49,7 +49,7 @@ static double spacing_s(const Clerk *clerk, const Outlook *o, int level) {
     double growth = is_wide(o, level) ? larger(WIDE_GROWTH / clerk->tightness, GROWTH) : GROWTH;
     double earned = growth * s->recent / s->memory_s;
     double tightness = o->doubt > 1 - SURE ? clerk->tightness : 1;
-    return weight_in(s, o) / (clerk->first_rate / tightness + earned);
+    return weight_in(o, level) / (clerk->first_rate / tightness + earned);
 }
 
 /* New addresses at one hop may all be one router's, so surprises there are paid for as if so. */

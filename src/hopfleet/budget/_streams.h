@@ -6,6 +6,7 @@
 /* A stream may go so many times its recent rate faster. A wide one mixes many planners' waves. */
 #define GROWTH 2.0
 #define WIDE_GROWTH 9.0
+#define TOGETHER 2.5
 #define TRUSTING_RESULTS 8.0 /* after so many, a stream half believes a planner that is sure */
 #define LEAST_TRIALS 30.0    /* that a stream remembers, however long ago */
 #define FIRST_MARK_UP 1.5    /* on a planner's chances, until they have been measured */
@@ -49,9 +50,11 @@ static void bring_up_to_date(Stream *s, double now) {
         each->excess *= kept, each->surprises *= kept;
 }
 
-/* What a probe counts for. Any stream starts as if all its probes were wrong. */
-static double weight_in(const Stream *s, const Outlook *o) {
-    return larger(o->doubt, TRUSTING_RESULTS / (TRUSTING_RESULTS + s->heard));
+/* What a probe counts for. Any stream starts as if all its probes were wrong, and in a narrow one
+ * they are wrong together more often than each one's doubt would suggest. */
+static double weight_in(const Outlook *o, int level) {
+    double doubt = is_wide(o, level) ? o->doubt : smaller(TOGETHER * o->doubt, 1);
+    return larger(doubt, TRUSTING_RESULTS / (TRUSTING_RESULTS + o->streams[level]->heard));
 }
 
 static double upper_bound(double count) { return count + sqrt(count); }
@@ -157,7 +160,7 @@ static void learn(const Outlook *o, Account *router, Entries *entries, double no
         for (int n = 0; n < s->counted; n++)
             s->counts[n].excess = larger(s->counts[n].excess + changes[n], 0);
         if (unforeseen > 0) count_newcomer(s, router, unforeseen);
-        s->recent += weight_in(s, o), s->trials += doubt, s->heard++;
+        s->recent += weight_in(o, i), s->trials += doubt, s->heard++;
         s->foreseen += smaller(stated, 1), s->came_true += answered && answered->stated;
         s->results += s->results < SCOUTS, s->is_answered |= router && !router->is_shadow;
         if (s->trials > 2 * larger(s->recent, LEAST_TRIALS)) halve(s, NULL);

@@ -16,7 +16,7 @@ from hopfleet.planner.probing import Flow
 FIRST_WAIT_S, LEAST_WAIT_S, MOST_WAIT_S = 1.0, 0.25, 3.0
 TIMED_REPLIES = 200
 
-TIMED_HEAT = 0.05  # from which on a router's delay from each vantage is kept
+TIMED_HEAT = 0.05  # from which on a router's delay from each vantage is kept for good
 MOST_DELAYS = 300_000
 DEAF_PROBES, DEAF_S = 5, 5.0  # without any reply
 NEAR_HOPS = 3  # at which a vantage that has heard no router yet should hear one
@@ -90,11 +90,16 @@ class Gauges:
         return wait_s if self._timed > TIMED_REPLIES else max(wait_s, FIRST_WAIT_S)
 
     def delay_s(self, flow: Flow, hop_limit: int, footprint: Chances) -> float:
-        """Half a round trip: to a hot router of the footprint, or else as last seen at that hop."""
+        """Half a round trip: to a router of the footprint, or the flow's or hop's last."""
         delays, identities = self._delays[flow.vantage], self.identities
         for address, _ in footprint[:2]:
             if address and (known := delays.get(identities.get(address, address))):
                 return known
+        if (
+            flow.results
+            and (last := next(reversed(flow.results.values()))).outcome is _TIME_EXCEEDED
+        ):
+            return min(last.rtt_ms / 2000, LONGEST_DELAY_S)
         return delays.get(hop_limit, LONGEST_DELAY_S / 3)
 
     def deaf(self, now: float) -> list[int]:
@@ -124,9 +129,7 @@ class Gauges:
                 self._slowest_s = rtt_s
             delay_s = rtt_s / 2 if rtt_s < 2 * LONGEST_DELAY_S else LONGEST_DELAY_S
             delays, identity = self._delays[vantage], self.identities.get(router, router)
-            delays[hop] = delay_s
-            if self.loads_s.get(identity, 0.0) > TIMED_HEAT * self.hottest_s:
-                delays[identity] = delay_s
+            delays[hop] = delays[identity] = delay_s
 
     def count(self, router: Address, vantage: int) -> None:
         replies = self.replies[router] = self.replies[router] + 1
@@ -141,4 +144,5 @@ class Gauges:
     def fade(self) -> None:
         self._slowest_s *= 0.9
         if sum(map(len, self._delays)) > MOST_DELAYS:
-            self._delays = [{} for _ in self._delays]
+            hot = {a for a, load_s in self.loads_s.items() if load_s > TIMED_HEAT * self.hottest_s}
+            self._delays = [{a: each[a] for a in each.keys() & hot} for each in self._delays]
