@@ -27,7 +27,7 @@ def told(*traces):
         for hop, responder, left in trace:
             request = Request()
             request.footprint, request.slot = (), 0.0
-            request.flow, request.hop_limit, request.pools = flow, hop, (b"like",)
+            request.flow, request.hop_limit, request.streams = flow, hop, (b"like",)
             request.flags = request.claim = 0
             result = Result(hop, Method.UDP, TARGET, 0, hop, Outcome.TIME_EXCEEDED, responder)
             result.reply_hop_limit, result.rtt_ms = left, 500

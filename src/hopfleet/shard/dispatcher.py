@@ -97,7 +97,7 @@ class Dispatcher:
         request = Request()
         request.flow, request.hop_limit, request.wait_s = flow, hop_limit, wait_s
         request.footprint, request.step = tuple(footprint), like[0]
-        request.pools, request.flags = self._outlook.sort(flow, hop_limit, footprint, like)
+        request.streams, request.flags = self._outlook.sort(flow, hop_limit, footprint, like)
         if not self._bounds.admit(flow, hop_limit):
             self.desk.counters["out_of_bounds"] += 1
             self.tasks.resolve(request, None)
@@ -187,7 +187,7 @@ class Dispatcher:
                 continue
             self.sent += 1
             if request := self._leased.pop(result.id, None):
-                flow, request.pools = request.flow, ()  # the witness keeps silent ones for long
+                flow, request.streams = request.flow, ()  # the witness keeps silent ones for long
                 self._witness.take(request, result, self.now)
                 if self._places:
                     self._places.take(flow, result)
@@ -267,7 +267,7 @@ class Dispatcher:
                         flow.rank,
                         desk.notice_s(vantage),
                         delay_s(flow, hop, footprint),
-                        request.pools,
+                        request.streams,
                         chances,
                     )
                 )

@@ -111,7 +111,7 @@ class Misses:
         twin.step = "twin"
         twin.flow = replace(flow, rank=-1, results=dict(flow.results))  # ahead of a flood
         twin.hop_limit, twin.wait_s, twin.footprint = hop, request.wait_s, ((address, 1.0),)
-        twin.pools, twin.flags = self._outlook.sort(flow, hop, twin.footprint, ("twin",))
+        twin.streams, twin.flags = self._outlook.sort(flow, hop, twin.footprint, ("twin",))
         twin.flags |= request.flags & BEYOND
         self.twins.append(twin)
 

@@ -21,9 +21,9 @@ class Request(Future[Result | None]):
         "hop_limit",
         "is_twin",
         "missed_at",
-        "pools",
         "slot",
         "step",
+        "streams",
         "wait_s",
     )
     flow: Flow
@@ -31,7 +31,7 @@ class Request(Future[Result | None]):
     wait_s: float
     step: str
     flags: int
-    pools: Streams
+    streams: Streams
     footprint: Chances
     claim: int  # its latest
     slot: float
