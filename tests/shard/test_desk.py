@@ -124,6 +124,14 @@ def test_a_shard_that_is_behind_lets_more_leases_gather(bench):
     assert 2 * max(notices[0], notices[2]) < notices[1] < 0.25
 
 
+def test_a_small_fleet_on_a_busy_machine_keeps_its_short_round_trips(bench):
+    for id in range(500):
+        bench.desk.note_pace(TICK_S, is_behind=True)
+        bench.lease(id)
+        bench.wait()
+    assert bench.desk.notice_s(0) < 0.03
+
+
 def test_a_relays_hold_does_not_skew_the_clock_or_lengthen_the_lead(bench):
     bench.held_s = 0.2
     session = bench.join("v1")

@@ -23,6 +23,7 @@ AGENT_MESSAGES_PER_S, FLEET_MESSAGES_PER_S = 40, 6_000
 MAX_HOLD_S = 0.2
 # What a second adds to the hold: of a shard that is behind, and of one that is not.
 BEHIND, RESTED = 0.05, -0.2
+FEW_MESSAGES_PER_S = 300  # in the fleet: a fifth of a core, which is not worth a longer hold
 BEAT_SPARE = 0.5  # of a beat, for which a relay may hold a Grant that brings no probes
 
 MIN_BEAT_S, MAX_BEAT_S = 0.5, 2.0
@@ -213,7 +214,7 @@ class Desk:
         """A shard that is behind loses nothing by later results, and needs the CPU that messages
         take from it and from the agents beside it."""
         relief_s = self._relief_s + min(seconds, STALL_S) * (BEHIND if is_behind else RESTED)
-        self._relief_s = min(max(relief_s, 0.0), MAX_HOLD_S)
+        self._relief_s = min(max(relief_s, 0.0), MAX_HOLD_S, len(self.alive) / FEW_MESSAGES_PER_S)
 
     def cut(self) -> None:
         """A batch was taken that holds every result received so far."""
