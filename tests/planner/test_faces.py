@@ -10,13 +10,23 @@ from tests.support.maps import Sketch, path_of
 from tests.support.scripted import Script
 
 
-def accuracy(out, seed, chains, prefixes, faced, vantages=8):
+def score(out, seed, chains, prefixes, faced, vantages=8):
     names = [f"v{n}" for n in range(vantages)]
     chains = [f"{name} a" for name in names] + [*chains, *[f"c x{n}" for n in range(6)]]
     script = Script(*chains, vantages=" ".join(names), prefixes=prefixes)
     script.network.vantages["region"] = np.arange(vantages) % 4
     script.set(faced, source=Source.TO_SOURCE)
-    return script.run(out, job={"settings": Settings(seed=seed)}).score.paths.accuracy.share
+    return script.run(out, job={"settings": Settings(seed=seed)}).score
+
+
+def accuracy(*network, **options):
+    return score(*network, **options).paths.accuracy.share
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_each_side_of_a_diamond_is_paired_with_each_face_after_it(tmp_path, seed):
+    chains = [f"a b side{n} c" for n in range(3)]
+    assert score(tmp_path, seed, chains, {"c": 4}, "c", vantages=30).links.recall.share == 1
 
 
 def test_each_vantage_is_given_its_own_face_of_a_last_hop_whatever_flows_are_drawn(tmp_path):

@@ -62,7 +62,9 @@ def test_an_earlier_releases_aliases_and_links_are_kept_only_if_nothing_is_trace
 
     def built(name, findings):
         manifest = build(NETWORK.job(), findings, tmp_path / name, 1, 0.0, 1.0)
-        return manifest.interfaces - manifest.routers, manifest.links
+        # Which of a router's ways in are seen with each link is chance.
+        links = pq.read_table(tmp_path / name / "links.parquet", columns=["far", "gap"])
+        return manifest.interfaces - manifest.routers, len({*to_rows(links)})
 
     again = Round(NETWORK, NETWORK.job(), tmp_path / "resumed", make_shard=resumed).run.batches
     aliases, true = built("true", first.run.batches)

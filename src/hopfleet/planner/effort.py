@@ -47,12 +47,12 @@ def width(arcs: list[Arc]) -> int:
 
 def worth_for_links(tree: Tree, node: Node, shards: int, *, is_new: bool) -> float:
     """Of a router that begins a stretch that no tree has had, or even a new arc."""
-    arcs, familiarity = tree.next[node], 0.0
-    if not tree.is_particular(node):
-        crossings = min([arc.flows for arc in arcs]) * math.sqrt(shards)
-        familiarity = crossings / (FAMILIAR * stopping_point(width(arcs)))
-    is_likely = is_new or any(arc.twins for arc in arcs)
-    return STRETCH_WORTH * (LIKELIER if is_likely else 1) / (1 + familiarity) ** 2
+    arcs = tree.next[node]
+    worth = STRETCH_WORTH * (LIKELIER if is_new or any(arc.twins for arc in arcs) else 1)
+    if tree.is_particular(node):  # only its earlier searches tell how many find a next hop
+        return worth * min(len(node.arcs) / (node.searches + 0.5), 1)
+    crossings = min([arc.flows for arc in arcs]) * math.sqrt(shards)
+    return worth / (1 + crossings / (FAMILIAR * stopping_point(width(arcs)))) ** 2
 
 
 def worth_for_paths(tree: Tree, arc: Arc, prefixes: float) -> float:
@@ -60,7 +60,7 @@ def worth_for_paths(tree: Tree, arc: Arc, prefixes: float) -> float:
     the router's other arcs. Near the end, it may enter the last network by links of its own."""
     if all(map(tree.has, arc.twins)):
         return PATH_WORTH * prefixes * (len(arc.near.arcs) > len(tree.next[arc.near]))
-    is_near = len([*islice(tree.spine(arc.far), NEAR_END + 1)]) <= NEAR_END
+    is_near = bool(tree.base) or len([*islice(tree.spine(arc.far), NEAR_END + 1)]) <= NEAR_END
     return PATH_WORTH * prefixes * LIKELIER + STRETCH_WORTH * is_near
 
 

@@ -6,6 +6,8 @@ The map works out who sees which *face*. This only makes sure that the vantages 
 from contextlib import suppress
 from itertools import islice
 
+from hopfleet.planner import constants
+from hopfleet.planner.effort import stopping_point
 from hopfleet.planner.graph import Interface, Link, Node, key_of
 from hopfleet.planner.probing import Unsent
 from hopfleet.planner.stepping import step_from
@@ -13,7 +15,7 @@ from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Place, Tree
 
 # Vantages that meet any router, and one with faces however few prefixes lie behind it.
-FIRST_VIEWERS, FEWEST_VIEWERS = 6, 24
+FIRST_VIEWERS, FEWEST_VIEWERS = 12, 24
 WAVES = 2, 12, 36  # of flows, since a balancer may lead them past the router
 _VIEWED, _PAIRED = 1 << 32, 1 << 33  # in the keys of searches
 
@@ -34,7 +36,7 @@ async def ask_for_faces(tracer: Tracer, tree: Tree, prefixes: int) -> None:
         _pair(tracer, tree, link, face)
         for link, _, passing in ways
         for face in link.far.node.interfaces
-        if face.seen_by & passing and face not in link.arc.interfaces
+        if face.seen_by & passing and not _is_paired(link, face)
     )
 
 
@@ -75,15 +77,23 @@ async def _view(tracer: Tracer, tree: Tree, link: Link, most: int) -> None:
     await _send(tracer, tree, link, chosen)
 
 
+def _is_paired(link: Link, face: Interface) -> bool:
+    """What passes for parallel links may be as many routers that all lead to this one."""
+    if link.near.node.is_tentative:
+        return all((face, link.between) in each.after for each in link.near.node.interfaces)
+    return face in link.arc.interfaces
+
+
 async def _pair(tracer: Tracer, tree: Tree, link: Link, face: Interface) -> None:
     """Each way in is a link to each face that its vantages see."""
-    if not _viewers(link.far.node):
+    if not _viewers(link.far.node) or tracer.is_hot(link.near):
         return
     tree.refresh()
     seeing = [place for place in tree.places(link.near.node) if face.seen_by >> place[0] & 1]
     if seeing and (key := tracer.claim(link.near.node.own_key, key_of(face.address), _PAIRED)):
-        for flows in WAVES:
-            if face not in link.arc.interfaces:
+        near = link.near.node
+        for flows in [stopping_point(len(near.interfaces))] if near.is_tentative else WAVES:
+            if not _is_paired(link, face):
                 await _send(tracer, tree, link, tracer.random.choices(seeing, k=flows))
         tracer.finish_searches([key])
 
@@ -91,7 +101,10 @@ async def _pair(tracer: Tracer, tree: Tree, link: Link, face: Interface) -> None
 async def _send(tracer: Tracer, tree: Tree, link: Link, places: list[Place]) -> None:
     async def send(vantage: int, hop: int) -> None:
         with suppress(Unsent):
+            flow = tracer.flow(tree, vantage)
+            if link.near.node.is_tentative:
+                await tracer.ask(flow, hop, [(link.near.address, constants.PASSING)], "face")
             tree.refresh()
-            await step_from(tracer, tree, tracer.flow(tree, vantage), link.near.node, hop, "face")
+            await step_from(tracer, tree, flow, link.near.node, hop, "face")
 
     await tracer.tasks.gather(send(*place) for place in places)

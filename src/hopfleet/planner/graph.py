@@ -34,6 +34,7 @@ class Node:
         "is_tentative",
         "key",
         "price",
+        "searches",
         "taken",
         "trees",
         "version",
@@ -51,6 +52,7 @@ class Node:
         self.version = 0  # of `arcs` and their twins
         self.price = 1.0  # of a reply
         self.trees = 0  # routing classes that pass it
+        self.searches = 0  # of stretches that begin here
         self.taken = _NONE_TAKEN  # by earlier tree: the number of its arc from here
         self._is_shared: bool | None = None  # until a link to it changes; a hub has thousands
 

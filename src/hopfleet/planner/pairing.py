@@ -1,7 +1,7 @@
 """Links that a tree lacks, though its other links suggest them."""
 
 from collections.abc import Iterator
-from itertools import permutations
+from itertools import combinations, permutations
 
 from hopfleet.core.addresses import Address
 from hopfleet.planner import constants
@@ -30,12 +30,19 @@ def likely_links(graph: Graph, tree: Tree) -> Iterator[tuple[Arc, list[Interface
     # Egresses that all lead to one address make one node, and look like parallel links.
     for far in dict.fromkeys(arc.far for arcs in tree.next.values() for arc in arcs):
         is_funnel = far.is_tentative and len(far.interfaces) > constants.PAIRINGS
-        if (is_funnel and not tree.ends_at(far)) or (far.is_shared and _overlaps(tree, far)):
+        is_wide = (is_funnel and not tree.ends_at(far)) or (far.is_shared and _overlaps(tree, far))
+        if is_wide and not any(map(_forks, far.interfaces)):
             graph.part_before(far)
             for arc, other in _overlaps(tree, far):
                 yield arc, [link.far for link in other.links]
         if far.before and len(tree.ways_in(far)) > 1:
             yield from _shared_forks(tree, far)
+
+
+def _forks(interface: Interface) -> bool:
+    """Whether a vantage has seen it lead over two links, as no egress does."""
+    fars = [far for far, between in interface.after if not (between or far.node.is_egress)]
+    return any(a.seen_by & b.seen_by for a, b in combinations(fars, 2))
 
 
 def _shared_forks(tree: Tree, far: Node) -> Iterator[tuple[Arc, list[Interface]]]:

@@ -1,7 +1,7 @@
 """The extra probes that let `topology` accept or doubt a pair of hops."""
 
 from collections import Counter, OrderedDict
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field, replace
 from functools import cache
 from itertools import pairwise, product
@@ -9,10 +9,10 @@ from typing import NamedTuple, TypeAlias
 
 from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.findings import Purpose
+from hopfleet.core.job import Router
 from hopfleet.core.probes import Result
 from hopfleet.core.tasks import Future, Group, Task
 from hopfleet.planner import constants
-from hopfleet.planner.graph import Interface
 from hopfleet.planner.loss import Loss
 from hopfleet.planner.probing import Flow, Footprint, Prober, Row
 from hopfleet.topology import rules
@@ -118,18 +118,18 @@ def _repeats(
 
 
 class Proving:
-    """Proves each link once in the fleet, and again if it later becomes suspect. `interfaces`
-    tell which addresses are one router's."""
+    """Proves each link once in the fleet, and again if it later becomes suspect."""
 
-    def __init__(self, prober: Prober, interfaces: Mapping[Address, Interface] = {}) -> None:
+    def __init__(self, prober: Prober, inventory: Iterable[Router] = ()) -> None:
         self.proven: set[Pair] = set()
         self.doubted: set[Pair] = set()  # seen by a flow that takes several paths, and not proven
         self.links: Links[Address] = Links()  # the proven pairs without a gap
         self.wavering: set[Address] = set()  # the ends of pairs that were ever doubted
         self.unsteady: set[int] = set()  # vantages that have seen an end waver
         self.loss = Loss()  # of the repeats that proved links
-        self._prober, self._interfaces = prober, interfaces
-        self._routers: dict[Address, Address] = {}  # by confirmed aliases
+        self._prober = prober
+        # Of listed and confirmed aliases, which the map too takes for one router.
+        self._routers = {a: each.addresses[0] for each in inventory for a in each.addresses}
         self._ends = OrderedDict[tuple[object, ...], _End]()  # by flow, hop and address
         self._into: dict[Address, dict[Pair, None]] = {}  # proven or tried, by far end
         self._wavering_from: set[tuple[int, Address]] = set()  # with the vantage that saw it
@@ -213,6 +213,7 @@ class Proving:
     def inherit(self, earlier: "Proving") -> None:
         """From before an outage or route change, which may have caused its silences and doubts."""
         self.wavering |= earlier.wavering
+        self._routers |= earlier._routers
         for near, far, gap in sorted(earlier.proven):
             if not gap and self.wavering.isdisjoint((near, far)):
                 self._add_proven((near, far, gap))
@@ -224,25 +225,12 @@ class Proving:
         await self._reviews.finish()
 
     def _twins(self, pair: Pair) -> list[Pair]:
-        """The same link, by other ways into its near router. Those that only seem parallel get a
-        few pairs of their own, which tie them together."""
-        address, far, gap = pair
-        near, routers = self._interfaces.get(address), self._routers
-        if (
-            near
-            and near.node.is_tentative
-            and len(self.links.fars.get(address, ())) < constants.PAIRINGS
-        ):
-            near = None
-
-        def is_alias(other: Address) -> bool:
-            at = self._interfaces.get(other)
-            return routers.get(other, other) == routers.get(address) or bool(
-                near and at and at.node is near.node
-            )
-
-        pairs = () if self._is_suspect(pair) else self._into.get(far, ())
-        return [twin for twin in pairs if twin[2] == gap and is_alias(twin[0])]
+        """The same link, by other ways into its near router."""
+        near, far, gap = pair
+        if near not in self._routers or self._is_suspect(pair):
+            return []
+        others = (twin for twin in self._into.get(far, ()) if twin[2] == gap)
+        return [twin for twin in others if self._routers.get(twin[0]) == self._routers[near]]
 
     def _is_worth_trying(self, pair: Pair, flow: Flow, near_hop: int) -> bool:
         """A true link may first be seen from behind a per-packet balancer, so other vantages get
@@ -436,9 +424,11 @@ class Proving:
     def _shares(self, near: _End, far: _End) -> tuple[_End, _End, float]:
         """The end that is hot or alone loses replies, the other end, and the first one's share."""
         prober = self._prober
-        # A hub's addresses each look cool, until they are known to be one router.
-        before = {prober.heat(pair[0]) for pair in self._into[far.address]}
-        heat = {near: sum(before), far: prober.heat(far.address)}
+        heat = {end: prober.heat(end.address) for end in (near, far)}
+        # A hub's addresses each look cool until they are known to be one router, and all that lead
+        # to `far` may be. That is reason to spare them, but not at a warm router's cost.
+        together = sum({prober.heat(pair[0]) for pair in self._into[far.address]})
+        heat[near] = max(heat[near], min(together, max(heat[far] / 2, 2 * constants.SPARED_HEAT)))
         tight = {end: prober.learned_rate(end.address) is not None for end in heat}
         willing, spared = sorted(heat, key=lambda k: (tight[k], k.unanswered > 0, heat[k]))
         if willing.unanswered or tight[willing]:

@@ -194,6 +194,7 @@ class Search:
             is_first = is_new or (stretch not in searched and self._flows(node, effort.CARE) >= 1)
             if is_first or effort.flows_worth([arc], worth):
                 tally = tallies[node] = tallies.get(node) or self._tally(arc.links[0].near)
+                node.searches += is_first and not tally.claimed
                 tally.has_new_arc |= is_new
                 tally.path_worth = max(tally.path_worth, worth)
                 keys = [key for key in (own, stretch) if is_first and key not in searched]
@@ -313,7 +314,7 @@ class Search:
                     break
                 tally = tallies.get(last.node)
                 if tally and self._lacks(tally) <= 0:
-                    tally.resting.append((flow, hop))
+                    tally.resting += [(flow, hop)] * tally.has_new_arc  # which may yet grow wider
                     break
         # A search that counted on this flow has ended, and the flow may have shown further links.
         for tally in filter(None, map(tallies.get, passed)):

@@ -50,7 +50,7 @@ class Tracer:
         self.flows = Flows(job, random)
         self.vantages = Vantages(prober, len(job.vantages), random)
         self.graph = Graph(len(job.vantages), job.inventory)
-        self.proving = Proving(prober, self.graph.interfaces)
+        self.proving = Proving(prober, job.inventory)
         self.pairings = Group(prober.tasks)  # proofs and samples that no walk waits for
         self.twofold = Twofold(prober, self.proving, self.pairings)
         self.tying: dict[Interface, Future[None]] = {}  # new ones, whose link some walk is finding
