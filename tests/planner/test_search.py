@@ -108,3 +108,12 @@ def test_flows_across_a_silence_count_without_a_reply_from_the_hot_router_before
     tracer.graph.interface(address("a")).node.price = 6
     prober.run(Search(tracer, tree).run())
     assert sum(result.responder == address("c") for _, result in prober.sent) < 20
+
+
+def test_a_vantage_whose_flows_meet_the_tree_too_early_is_walked_again():
+    ways = "a c d e z", "a p q c d e z"
+    prober, tracer, tree = planted(lambda _: ways[0], ways[1], 1, Evidence.GUESSED)
+    a, c = (tracer.graph.interface(address(name)).node for name in "ac")
+    tree.fresh = tree.next[c][:]  # other trees have searched the routers before it
+    prober.run(Search(tracer, tree).run())
+    assert tree.next[a][0].far is c

@@ -1,6 +1,7 @@
 """The MDA's search for further next hops, done once in the fleet for each stretch of routers."""
 
 import math
+from collections import Counter
 from contextlib import suppress
 from dataclasses import dataclass, field
 
@@ -17,6 +18,7 @@ from hopfleet.planner.proving import router_of
 from hopfleet.planner.stepping import step_from
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Place, Tree
+from hopfleet.planner.walk import Walk
 from hopfleet.topology.rules import flows_needed
 
 STRETCH = 4  # routers; few diamonds are longer
@@ -52,6 +54,7 @@ class Search:
     def __init__(self, tracer: Tracer, tree: Tree, prefixes: int = 0) -> None:
         self._tracer, self._tree, self._prefixes = tracer, tree, prefixes
         self._tallies: dict[Node, _Tally] = {}
+        self._explained = Counter[int]()  # flows of each vantage
         self._judged: set[Arc] = set()
         self._endless = tree.destination.endless
         self._revisions = tree.revisions
@@ -264,9 +267,24 @@ class Search:
         else:
             aimed.missed += 1
             aimed.waste += sum([self._surcharge(flow, each) for each in flow.results.values()])
+            await self._explain(flow)
         met = filter(None, map(router_of, flow.results.values()))
         if aimed.care > 1 and not all(map(tracer.may_search, met)):
             aimed.care = aimed.promise = 1
+
+    async def _explain(self, flow: Flow) -> None:
+        """A flow that meets the tree at a distance that no branch has shows another branch, or
+        that its vantage's path was inferred wrongly."""
+        tracer, tree = self._tracer, self._tree
+        reply = tracer.hear(flow, flow.results[hop := min(flow.results)]) if flow.results else None
+        if not reply or tree.loops or self._explained[flow.vantage] >= constants.TRIES:
+            return
+        tree.refresh()
+        is_steady = reply.address not in tracer.proving.wavering and reply.node in tree.next
+        if is_steady and not tree.may_meet(reply.node, (flow.vantage, hop)):
+            self._explained[flow.vantage] += 1
+            with suppress(Unsent):
+                await Walk(tracer, tree, flow, "search").run(tracer.graph.vantages[flow.vantage], 0)
 
     def _surcharge(self, flow: Flow, result: Result) -> float:
         if reply := self._tracer.hear(flow, result):

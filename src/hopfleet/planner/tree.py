@@ -1,6 +1,6 @@
 """The global stop set of one routing class: each router's next hops toward its prefixes."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Container, Iterator
 from dataclasses import dataclass, field
 from enum import IntEnum
@@ -234,6 +234,16 @@ class Tree:
                 return
             yield arcs[0]
             node = arcs[0].far
+
+    def may_meet(self, node: Node, place: Place) -> bool:
+        """Whether any known branch brings a vantage's flows to a router at that hop."""
+        outer, layers = self.base.next if self.base else {}, defaultdict[int, set[Node]](set)
+        layers[0].add(self._graph.vantages[place[0]].node)
+        for hop in range(place[1]):
+            for near in layers[hop]:
+                for arc in self.next.get(near) or outer.get(near) or ():
+                    layers[hop + arc.length].add(arc.far)
+        return node in layers[place[1]]
 
     def sight(self, interface: Interface, place: Place) -> None:
         self._sightings.setdefault(interface, []).append(place)
