@@ -147,9 +147,9 @@ def test_no_routers_slots_exceed_its_share_in_any_window(seed, shards):
         assert most_excess(arrivals[name], rate * 1.001) <= rate * (GRAINS_S + DELAY_S), name
 
 
-@pytest.mark.parametrize("shards", [1, 8, 32])
-def test_a_bottleneck_gets_nearly_all_its_share(shards):
-    fleet = Fleet(0, shards, Conditions(delay_s=DELAY_S / 2))
+@pytest.mark.parametrize(("shards", "delay_s"), [(1, 0.01), (8, 0.01), (32, 0.01), (1, 0.11)])
+def test_a_bottleneck_gets_nearly_all_its_share(shards, delay_s):
+    fleet = Fleet(0, shards, Conditions(delay_s=delay_s))
     fleet.world.run_until(12)
     for name, rate in {"hub": 50, "slow": 10}.items():
         assert sum(6 < at < 11 for at in fleet.arrivals[name]) >= 5 * 0.95 * rate, name

@@ -3,7 +3,10 @@
 import pytest
 
 from hopfleet.core.probes import Method, Outcome, Result
+from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.planner.probing import Flow
+from hopfleet.shard.gauges import Gauges
+from hopfleet.shard.outlook import Outlook
 from hopfleet.shard.requests import Request
 from hopfleet.shard.shadows import LEAST_SHARE, Shadows
 
@@ -30,3 +33,13 @@ def test_all_count_until_hosts_answer_right_behind_the_router_and_again_once_oth
     assert share_spent(shadows) == pytest.approx(LEAST_SHARE, abs=0.02)
     assert share_spent(shadows, host_at=7, silences=10) == 1
     assert share_spent(shadows) == 1
+
+
+def test_repeats_of_a_silence_share_a_whole_slot():
+    outlook, request = Outlook(Drawing().sites("core edge").network().job(), Gauges(8)), Request()
+    request.hop_limit, request.flags, request.footprint = 6, 0, ((None, 0.9),)
+    booked = []
+    for vantage in 0, 0, 1:
+        request.flow = Flow(vantage, Method.UDP, TARGET, 0)
+        booked.append({a for a, chance in outlook.chances(request)[0] if chance == -1})
+    assert booked[0] == booked[1] != booked[2]

@@ -5,7 +5,7 @@
 #include <structmember.h>
 
 #define GRAIN_S 0.01 /* a booking's time may begin this much early, and end this much late */
-#define WINDOW_S 0.1 /* how far beyond its earliest slot a claim may book */
+#define WINDOW_S 0.1 /* how far beyond its earliest slot a claim may book, at least */
 #define MOST_DEBT_S 3.0
 #define UNLIKELY 0.25 /* such claims cost a router less than a slot, and go first there */
 #define SLIGHT_S 0.002 /* a booking that costs less passes an account's queue */
@@ -17,7 +17,7 @@ enum {
     MOST_COUNTED = 8,
     FEW = 2, /* spans, which lie in the timeline and so cost no further fetch */
     MOST_ENTRIES = 384,
-    MOST_WINDOWS = 5,
+    MOST_MOVES = 4,
     FREE_PASSES = 2, /* from queue to queue, after which a claim defers to no other queue */
     BOUNCES_PER_TURN = 4,
     MOST_BOUNCES = 64
@@ -112,7 +112,7 @@ typedef struct {
 
 typedef struct {
     PyObject_HEAD PyObject *interfaces, *hops, *gates, *to_serve, *to_review, *watched;
-    double first_rate, memory_s, hop_spacing_s;
+    double first_rate, memory_s, window_s, hop_spacing_s;
     double scouting, tightness, frail_slot_s, until, answering, order;
     long long serial, logged, swept;
     Logged *log; /* a ring of the latest replies */

@@ -4,6 +4,7 @@
 
 /* Replies that were not paid for in full are a rush, if so many of a router's room come within
  * the time that its bucket takes to fill. */
+#define FILLING_SLOTS 0.6 /* for each of them */
 #define RUSH_PART 0.7
 #define WIDE_RUSH 9 /* at least, or a few tight routers would keep stopping a whole fleet */
 
@@ -37,8 +38,8 @@ static double horizon_of(const Claim *claim, double now) {
 }
 
 /* Whether the first of an account's queue must wait on. If so, the queue's next turn is set. */
-static int is_full(Timeline *a, double horizon, double cost_s, double now) {
-    double wait_s = earliest(a, horizon, cost_s) - horizon - WINDOW_S;
+static int is_full(const Clerk *clerk, Timeline *a, double horizon, double cost_s, double now) {
+    double wait_s = earliest(a, horizon, cost_s) - horizon - clerk->window_s;
     if (wait_s > 0) a->turn_at = now + smaller(wait_s, WINDOW_S);
     return wait_s > 0;
 }
@@ -68,15 +69,15 @@ static Fate attempt(Clerk *clerk, Claim *claim, Timeline *turn, double now) {
     if (price(clerk, claim, now, &entries)) return FAILED;
     double horizon = horizon_of(claim, now), from = turn ? horizon : soonest(claim, now);
     /* One that two busy routers pass back and forth looks ever further ahead. */
-    double limit =
-        smaller(horizon + WINDOW_S * smaller(claim->moves + 1, MOST_WINDOWS), clerk->until);
+    double further_s = WINDOW_S * smaller(claim->moves, MOST_MOVES);
+    double limit = smaller(horizon + clerk->window_s + further_s, clerk->until);
     double arrival = from;
     Entry *blocking = NULL;
     for (int i = 0; i < entries.count; i++) {
         Entry *entry = &entries.at[i];
         Timeline *a = entry->line;
         if (!entry->cost_s) continue;
-        if (a == turn && (arrival = earliest(a, from, entry->cost_s)) > from + WINDOW_S)
+        if (a == turn && (arrival = earliest(a, from, entry->cost_s)) > from + clerk->window_s)
             return enqueue(clerk, a, waiter_of(claim, entry)) ? FAILED : STAYS;
         if (a != turn && claim->passes < FREE_PASSES && a->waiting && entry->cost_s > SLIGHT_S &&
             precedes(a->queue[0], waiter_of(claim, entry)))
@@ -149,7 +150,7 @@ static PyObject *clerk_serve(Clerk *clerk, PyObject *arg) {
                 continue;
             }
             double horizon = horizon_of(claim, now);
-            if (is_full(a, horizon, a->queue[0].cost_s, now)) break;
+            if (is_full(clerk, a, horizon, a->queue[0].cost_s, now)) break;
             fetch_outlook(&claim->outlook, 0);
             dequeue(a);
             if (a->waiting) fetch_claim(a->queue[0].claim);
@@ -190,7 +191,7 @@ static void hear_copy(Account *router, double now) {
 /* Results come out of order, so a reply counts toward those on both sides of it. */
 static double add_to_rush(Account *router, double arrival, double unpaid) {
     double since_s = arrival - router->rush_at;
-    double kept = expf(-fabs(since_s) / (0.6 * router->room * router->slot_s));
+    double kept = expf(-fabs(since_s) / (FILLING_SLOTS * router->room * router->slot_s));
     router->rush = since_s < 0 ? router->rush + unpaid * kept : router->rush * kept + unpaid;
     router->rush_at = larger(router->rush_at, arrival);
     return router->rush;
@@ -416,7 +417,8 @@ TYPE(Clerk, clerk_free, clerk_methods, OBJECT(Clerk, interfaces), OBJECT(Clerk, 
      OBJECT(Clerk, to_serve), OBJECT(Clerk, to_review), OBJECT(Clerk, watched), OBJECT(Clerk, hops),
      NUMBER(Clerk, answering), NUMBER(Clerk, first_rate),
      NUMBER(Clerk, scouting), NUMBER(Clerk, tightness), NUMBER(Clerk, frail_slot_s),
-     NUMBER(Clerk, hop_spacing_s), NUMBER(Clerk, memory_s), NUMBER(Clerk, until));
+     NUMBER(Clerk, hop_spacing_s), NUMBER(Clerk, memory_s), NUMBER(Clerk, window_s),
+     NUMBER(Clerk, until));
 
 static PyMethodDef functions[] = {
     {"pack", pack, METH_VARARGS}, {"pack_answers", pack_answers, METH_VARARGS}, {NULL}};

@@ -72,6 +72,7 @@ class Clerk:
     gates: Callable[[Any, int, int], list[Account]]
     hop_spacing_s: float  # between any probes of one hop limit
     memory_s: float  # of a stream
+    window_s: float  # how far beyond its earliest slot a claim may book
     first_rate: float  # of a new stream
     frail_slot_s: float  # the longest of any frail router that has been heard
     tightness: float  # the highest of any router that has been heard

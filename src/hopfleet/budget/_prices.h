@@ -57,7 +57,7 @@ static double slots_at_hop(const Clerk *clerk, const Outlook *o, const Account *
                            double unplaced, double unproven) {
     double surprising = smaller(unplaced, o->doubt * (hop->surprises + 1) / (hop->doubts + 1));
     double spacing_s = clerk->hop_spacing_s / larger(hop->replies / HOP_RESULTS, 1);
-    double least = larger(o->doubt, 0.5) * spacing_s / hop->slot_s;
+    double least = larger(o->doubt, 0.5) * spacing_s / hop->slot_s; /* sure probes count half */
     /* The first probes of a hop go alone, and where a frail router lies, each vantage's. */
     int by_place = hop->frail && o->joined > PLACE;
     double tried = 1 + (by_place ? o->streams[o->joined - PLACE]->results : hop->replies);

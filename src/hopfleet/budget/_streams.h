@@ -6,13 +6,13 @@
 /* A stream may go so many times its recent rate faster. A wide one mixes many planners' waves. */
 #define GROWTH 2.0
 #define WIDE_GROWTH 9.0
-#define TOGETHER 2.5
+#define TOGETHER 2.5         /* see `weight_in` */
 #define TRUSTING_RESULTS 8.0 /* after so many, a stream half believes a planner that is sure */
-#define LEAST_TRIALS 30.0    /* that a stream remembers, however long ago */
+#define LEAST_TRIALS 30.0    /* that a slow stream remembers, if it has met a tight router */
 #define FIRST_MARK_UP 1.5    /* on a planner's chances, until they have been measured */
+#define PROBABLE 0.5         /* a higher one is never lowered */
 #define LEAST_CHANCE 0.04    /* that is booked at its router */
-#define PROBABLE 0.5
-#define REMOTE 0.15          /* likewise, at a router that is too tight for a whole stream to wait */
+#define REMOTE 0.15          /* likewise, at one that is too tight for a whole stream to wait */
 #define SCOUTS 16            /* results, after which a stream has met a frail router on its way */
 #define IDLE_S 60.0          /* after which a stream is forgotten */
 

@@ -20,6 +20,7 @@ from hopfleet.core.job import Job
 from hopfleet.core.probes import LATEST_SEND_S
 
 SERVE_S = 0.01  # between two looks at the queues
+WINDOW_S, MOST_WINDOW_S = 0.1, 0.4  # that a look books ahead
 SILENT_S = 3.0  # after which a shard's claims are void
 
 # In a small network, all that answers at one hop may be one router that nothing gives away. So the
@@ -55,13 +56,13 @@ class Calendar:
         self._epoch, self._is_open = epoch, False
         self._shards: dict[int, _Shard] = {}
         self._aliasing, self._paced_for = Account(), -1.0
-        self._served_at = 0.0
+        self._served_at, self._was_busy = 0.0, False
         self._remembered = 0
         self._clerk = clerk = Clerk()
         self.learner = Learner(self.routers, clerk.replies_of)
         clerk.interfaces = self.routers
         clerk.hops = [Account() for _ in range(256)]
-        clerk.gates = self._gates
+        clerk.gates, clerk.window_s = self._gates, WINDOW_S
         clerk.to_serve, clerk.to_review, clerk.watched = [], [], []
         self._pace_clerk(job)
 
@@ -123,10 +124,13 @@ class Calendar:
         return self._clerk.to_serve
 
     def _serve(self, now: float) -> None:
-        self._served_at = now
+        """Looks come only with Bookings, so each must fill the timelines until the next."""
+        gap_s, self._served_at = now - self._served_at if self._was_busy else 0.0, now
+        self._clerk.window_s = min(max(gap_s, 0.97 * self._clerk.window_s, WINDOW_S), MOST_WINDOW_S)
         for shard in self._shards.values():
             shard.gone |= now > shard.heard_at + SILENT_S
         self._clerk.serve(now)
+        self._was_busy = bool(self.queues)
 
     def _settle(self, shard: _Shard, booking: Booking, now: float) -> None:
         clerk = self._clerk

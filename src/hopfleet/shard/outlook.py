@@ -31,6 +31,7 @@ from hopfleet.topology.trace import distance, is_from_host
 
 FAIR = 0.1
 LIKELY = 0.25
+EVEN = 0.5
 SURE = 0.85
 SLIGHT = 0.04
 RECENT_PROBES = 8
@@ -129,6 +130,10 @@ class Outlook:
                 flags |= BEYOND
             if doubt > LIKELY:
                 precautions += self._past(last, doubt, bool(flags & LIVE))
+        if not flags & (ALIAS | SEEKING) and sum([c for a, c in footprint if a]) <= EVEN:
+            # One vantage's probes toward one prefix go alike, however fast their streams are.
+            way = flow.vantage.to_bytes(4) + flow.target[:8]
+            precautions += ((shadow(way, request.hop_limit), -1.0),)
         if _is_blind_and_far(request) and (met := self._met.get(self.origin(flow))) and met.refuser:
             precautions += ((met.refuser, -met.refused),) if met.refused > FAIR else ()
         refuser, hops = self._refusers.get(flow.prefix, (None, 0))
