@@ -7,6 +7,7 @@ from hopfleet.core.findings import Ending, Purpose
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.arcs import find_entrances
+from hopfleet.maps.paths import routes
 from tests.support.maps import Sketch, path_of
 
 
@@ -140,3 +141,38 @@ def test_a_tails_silence_is_in_doubt_if_the_base_has_its_routers_further_away(sk
     assert path_of(sketch.build(tmp_path / "unheard"), 0, 2).split()[3] == "*"
     sketch.hop(0, 0, 6, 7)
     assert path_of(sketch.build(tmp_path / "heard"), 0, 2).split()[3] == "?"
+
+
+@pytest.mark.parametrize("looping", [0, 1], ids=["its tree's prefix", "its own"])
+@pytest.mark.parametrize("toward", [0, 1])
+@pytest.mark.parametrize(("hop", "shown"), [(5, "*"), (3, "?")])
+def test_a_loop_places_no_silence_if_its_first_turn_may_be_nearer(
+    tmp_path, looping, toward, hop, shown
+):
+    """Router 4 at hop 3 shows a spine that is two hops too long, which is one turn of the loop."""
+    sketch, spine = Sketch(), [1, 2, 30, 31, 4, None, 6]
+    sketch.join(0, 0, spine[:2])
+    sketch.onward(0, spine[1:])
+    sketch.link(spine)
+    sketch.add("trees", 0, None)
+    for member in 0, 1:
+        sketch.add("members", member, 0)
+    sketch.add("ends", looping, Ending.LOOP, 0, 0, 7, 6)
+    sketch.hop(0, toward, hop, 4)
+    for distance, responder in (6, None), (7, 6), (8, None), (9, 6):
+        sketch.hop(0, looping, distance, responder)
+    assert path_of(sketch.build(tmp_path), 0, 1).split()[5] == shown
+
+
+def test_a_silence_after_a_shorter_branchs_first_turn_is_not_met(tmp_path):
+    sketch = Sketch()
+    sketch.route(1, 0, [1, 2, 30, 31, 4, None, 6])
+    sketch.join(0, 0, [1, 2])
+    sketch.link([2, 4])
+    sketch.probe(0, 0, [1, 2, 4, None, 6])
+    sketch.add("members", 1, 0)
+    sketch.add("ends", 1, Ending.LOOP, 0, 0, 5, 6)
+    for hop, responder in (5, 6), (6, None), (7, 6):
+        sketch.hop(0, 1, hop, responder)
+    (route,) = routes(sketch.build(tmp_path), [0], [1])
+    assert len(route.hops) == 7 and not route.hops[5].met

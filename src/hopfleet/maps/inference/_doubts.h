@@ -69,6 +69,22 @@ static bool is_shifted(const Listing *path, List heard) {
     return false;
 }
 
+/* The columns at which results toward a prefix may be from a later turn of its loop, and so would
+   also fit a path that is one turn too long. They follow the first reply from the last router, or
+   one from any router that is nearer than the path has it. */
+static Columns in_later_turns(const Listing *path, const Results results[3], Id prefix) {
+    Columns found = 0;
+    if (prefix == NONE || at(&path->p->ix->prefixes_ending, prefix) != LOOP) return 0;
+    for (int n = OWN; n <= BASE; n++) {
+        found |= past_the_end(path, results[n].heard);
+        EACH(met, results[n].heard) {
+            Columns columns = expecting(path, LOW(met));
+            if (columns && !(columns & span(0, HIGH(met) + 1))) found |= from_on(HIGH(met));
+        }
+    }
+    return found;
+}
+
 /* The columns on which replies bear that the path does not expect. Among them are those at or next
    to a hop where the vantage found only unexpected routers. If a link leads on from one, that way
    may be longer or shorter, and all later columns count too. */
@@ -123,17 +139,21 @@ static Columns disputed(const Listing *path) {
     return found;
 }
 
+typedef struct {
+    Columns met, placed, doubted;
+} Silences;
+
 /* A silence stands where the vantage's results place one. Elsewhere it must be as right as the hop
    before it or the hop after, and none of those results may speak against the path. */
-static void judge_silences(const Listing *path, const Results results[3], Columns *placed,
-                           Columns *doubted) {
+static Silences judge_silences(const Listing *path, const Results results[3]) {
     const Results *own = &results[OWN], *tree = &results[TREE], *base = &results[BASE];
-    Columns silent = 0, dead = 0, answered = 0, bypassed = 0, grafted = 0;
+    Columns silent = 0, dead = 0, missed = 0, answered = 0, bypassed = 0, grafted = 0;
     Columns inner = ~(past_the_end(path, path->listed) >> 1); /* elsewhere a flow may have ended */
     List fitting = {0};
     SILENCES(column, path->cells) {
         silent |= just(column);
         if (is_dead_end(path->p, column)) dead |= just(column);
+        if (met_silence(path->p, column)) missed |= just(column);
     }
     if (has_branches(path->p->ix)) find_bypassed(path, &bypassed, &grafted);
     EACH(met, tree->heard) answered |= just(HIGH(met));
@@ -145,14 +165,17 @@ static void judge_silences(const Listing *path, const Results results[3], Column
 
     /* A prefix may be in the wrong tree, and a tail on the wrong base. So results count only as far
        as nearer ones fit the path. */
-    Columns sure = own->placed | (likely_silences(own, fitting) & inner);
+    Columns first = ~in_later_turns(path, results, path->p->own);
+    Columns sure = first & (own->placed | (likely_silences(own, fitting) & inner));
     Columns against = astray(path, own->heard);
-    sure |= (tree->placed | (tree->missed & inner)) & ~against;
+    Columns later = in_later_turns(path, results, path->p->tree);
+    sure |= (tree->placed | (tree->missed & inner)) & ~(against | later);
     against |= astray(path, tree->heard) | answered;
-    sure |= (base->placed | (base->missed & inner)) & ~(against | grafted);
+    later = in_later_turns(path, results, path->p->base);
+    sure |= (base->placed | (base->missed & inner)) & ~(against | grafted | later);
 
-    *placed = silent & sure;
-    *doubted = silent & ~sure;
-    if (!*doubted || is_shifted(path, tree->heard) || is_shifted(path, base->heard)) return;
-    *doubted &= against | disputed(path) | dead | (bypassed & rivalled(path, path->listed));
+    Columns doubted = silent & ~sure;
+    if (doubted && !is_shifted(path, tree->heard) && !is_shifted(path, base->heard))
+        doubted &= against | disputed(path) | dead | (bypassed & rivalled(path, path->listed));
+    return (Silences){missed & first, silent & sure, doubted};
 }

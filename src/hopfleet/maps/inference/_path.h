@@ -159,12 +159,14 @@ static Path infer(const Pair *p, const Cells *spine, const Graph *graph, bool is
         extend(&branches, merged);
         Listing listing = {p, cells, sightings_in(cells, branches), sightings_in(cells, extra)};
         if (!is_traced) listing.disputed = graph->disputed;
-        judge_silences(&listing, results, &path.placed, &path.doubted);
-        if (is_whole) path.doubted = 0;
+        Silences found = judge_silences(&listing, results);
+        path.placed = found.placed;
+        path.doubted = is_whole ? 0 : found.doubted;
+        path.measured |= found.met & ~path.doubted;
     }
     SILENCES(column, cells) {
         if (path.doubted & just(column)) cells->at[column] = UNKNOWN;
-        else if (met_silence(p, column)) path.measured |= just(column);
+        else if (is_whole && met_silence(p, column)) path.measured |= just(column);
     }
     KEEP(met, extra, cells->at[HIGH(met)] >= 0 && cells->at[HIGH(met)] != LOW(met));
     sort(&extra);
