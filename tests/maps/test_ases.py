@@ -64,6 +64,14 @@ def test_an_as_path_passes_over_a_third_partys_address(tmp_path):
         assert detailed_route(map_, "v0", prefix(0)).as_path == [1, 2, 3]
 
 
+@pytest.mark.parametrize(
+    ("other", "expected"), [("a1 a3 d5", [1, 4, 2, 3]), ("a1 a3 b7 b8", [1, 2, 3])]
+)
+def test_a_single_hop_between_two_neighbours_is_a_third_partys(tmp_path, other, expected):
+    map_ = sketched(tmp_path, "a1 a2 d1 b1 b2 c1", other)
+    assert detailed_route(map_, "v0", prefix(0)).as_path == expected
+
+
 def test_an_as_lists_its_neighbours_and_exits(borders):
     answer = autonomous_system(borders, 2)
     assert (answer.routers, answer.prefixes, answer.pairs, answer.exact) == (4, 0, 2, True)

@@ -220,6 +220,14 @@ class Map:
         stored = self.index.owners.origin
         return np.asarray((stored if len(stored) else self.announcements.of_interfaces)[ids])
 
+    @cached_property
+    def as_neighbours(self) -> Array:
+        """The sorted keys of each two ASes that a link joins, as paths name them."""
+        links, stored = self.index.links, self.index.owners.on_paths
+        asns, rows = stored if len(stored) else self.owners, (links.doubt == 0) & (links.gap == 0)
+        near, far = asns[links.near[rows]], asns[links.far[rows]]
+        return distinct(np.append(pair_key(near, far), pair_key(far, near)))
+
     def operated_by(self, asn: int) -> Array:
         """The interfaces of an AS's routers."""
         ids = np.flatnonzero((self.owners == asn) & self.index.addresses.seen)

@@ -26,11 +26,17 @@ PASSES = 12
 def find_owners(index: ix.Index, announcements: Announcements) -> ix.Owners:
     of_addresses = announcements.of_interfaces
     links, prefixes = index.links, index.prefixes
-    rows = np.flatnonzero(links.doubt == 0)
+    rows = np.flatnonzero(is_proved := links.doubt == 0)
     router = Wires(index, rows, index.addresses.router).router
     columns = router[links.near], router[links.far], of_addresses[links.far], links.gap > 0
     rows = rows[first_rows(hashed(*columns)[rows])]  # a bundle is one sign
     near, far, origin, has_gap = (column[rows] for column in columns)
+    # An ingress has one router before it. Beside other addresses, one with several is no loopback.
+    ways_in = np.bincount(ix.high(distinct(ix.pair_key(links.far, router[links.near])[is_proved])))
+    is_other_side = (ways_in[links.far[rows]] > 1) & (
+        np.bincount(router, index.addresses.seen)[far] > 1
+    )
+    may_be_any = has_gap | is_other_side
 
     ended = np.flatnonzero(is_traced(prefixes.ending) & (prefixes.last_hop != NONE))
     ended = ended[
@@ -55,8 +61,8 @@ def find_owners(index: ix.Index, announcements: Announcements) -> ix.Owners:
         best = best[is_due[chooser[best]]]
         owner[chooser[best]] = choice[best]
         is_due = random.random(len(router)) < 0.5  # neighbours that change at once would swap
-        after = _surprise(choice[leaving], owner[far[out]], origin[out], has_gap[out])
-        before = _surprise(owner[near[into]], choice[entering], origin[into], has_gap[into])
+        after = _surprise(choice[leaving], owner[far[out]], origin[out], may_be_any[out])
+        before = _surprise(owner[near[into]], choice[entering], origin[into], may_be_any[into])
         surprise = fixed + np.bincount(leaving, after, len(fixed))
         surprise += np.bincount(entering, before, len(fixed))
     chosen, given = (
@@ -68,8 +74,8 @@ def find_owners(index: ix.Index, announcements: Announcements) -> ix.Owners:
     return ix.Owners(of_addresses, owner[router], np.where(is_sure, owner[router], of_addresses))
 
 
-def _surprise(near: Array, far: Array, origin: Array, has_gap: Array) -> Array:
+def _surprise(near: Array, far: Array, origin: Array, may_be_any: Array) -> Array:
     """Of links between routers of these ASes, whose far address has this origin."""
-    is_strange = (origin != near) & (origin != far) & ((origin > 0) | (near == far)) & ~has_gap
+    is_strange = (origin != near) & (origin != far) & ((origin > 0) | (near == far)) & ~may_be_any
     is_border = (near != far) & (near > 0)
     return np.asarray(is_border * (BORDER + LENT * (origin != far)) + STRANGE * is_strange)
