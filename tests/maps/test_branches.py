@@ -160,6 +160,13 @@ def test_a_hop_is_silent_only_if_no_flow_avoids_the_silence(sketch, tmp_path):
     assert path_of(sketch.build(tmp_path), 1, 1) == "11 2 4 51|50 6 * 7"
 
 
+def test_an_address_after_a_silent_router_does_not_name_the_router_before_it(sketch, tmp_path):
+    measure(sketch, 0, [1, 2, None, 4, 5])
+    measure(sketch, 1, [1, 2, 5, 6])
+    sketch.probe(1, 1, [11, None, None, None, 4, 5])
+    assert path_of(sketch.build(tmp_path), 0, 1) == "1! 2! 5! 6!"
+
+
 def test_a_silence_stays_at_the_spines_hop_behind_a_longer_branch(sketch, tmp_path):
     measure(sketch, 0, [1, 2, 50, 6, None, 7], [1, 2, 4, 51, 6, None, 7])
     infer(sketch, 1, [11, 2, 50, 6, None, 7])

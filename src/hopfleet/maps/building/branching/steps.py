@@ -103,13 +103,15 @@ def _taken(
     key, address, flow, tree = key[usable], address[usable], flow[usable], tree[usable]
 
     ways = np.bincount(ix.high(inward), minlength=len(index.nodes.node))
+    # Any router may lead to a silent one.
+    ways[
+        ix.high(inward)[gap_of(index.arcs.key[ix.high(index.bundles.key[ix.low(inward)])]) > 0]
+    ] += 1
     only = np.full(len(ways), NONE)
     only[ix.high(inward)] = ix.low(inward)
     link = np.where(ways[address] == 1, only[address], NONE)
     # A vantage's first routers may answer from an address that others reach by a link.
-    named = np.flatnonzero(link != NONE)
-    gaps = gap_of(index.arcs.key[ix.high(index.bundles.key[link[named]])])
-    link[named[ix.hop_of(key[named]) < gaps + 2]] = NONE
+    link[ix.hop_of(key) < 2] = NONE
 
     unclear = np.flatnonzero(ways[address] > 1)
     probe = hashed(key, flow)
