@@ -1,9 +1,11 @@
-"""The census: every prefix's last hop, for about two replies from that router.
+"""The census: every prefix's last hop, for about one reply from that router.
 
-`block` opens an `inquiry` into each prefix, which asks the block's `views`, one for each vantage in
-use. A `view` probes through an `asker` until its `trace` holds up, and `opinions` are then weighed.
-`stops` puts the ends that no target bears out to witnesses, `second_looks` shows that they outlast
-an outage, and `review` sweeps the doubtful ones. `appeals` withdraws ends of finished blocks.
+A `block`'s prefixes are traced by `descents`, and sorted into `cohorts` by their replies. The first
+of each gets an `inquiry`, and the others are its `followers`. An inquiry asks the block's `views`,
+one for each vantage in use, which probe through an `asker` until their `trace` holds up. It then
+weighs their `opinions`. `stops` puts the ends that no target bears out to witnesses, `second_looks`
+shows that they outlast an outage, and `review` sweeps the doubtful ones. `appeals` withdraws ends
+of finished blocks.
 """
 
 from hopfleet.planner.census.census import Census

@@ -21,7 +21,6 @@ from hopfleet.topology.ends import End
 from hopfleet.topology.trace import WayBack, is_from_host
 
 NOBODY: Footprint = ((None, 0.9),)
-COOL = 0.25  # of the busiest last hop's prefixes, up to which a router has two replies for each
 
 
 class Unheard(Exception):
@@ -68,8 +67,10 @@ class Context:
         return self.identities.get(address, address)
 
     def spares_second_opinion(self, last_hop: Address) -> bool:
-        cool = 0.0 if self.prober.learned_rate(last_hop) else COOL
-        return is_identity(last_hop) and self._second_opinions.spares(last_hop, cool)
+        is_cheap = not self.prober.learned_rate(last_hop)
+        return is_identity(last_hop) and self._second_opinions.spares(
+            last_hop, unless_cool=is_cheap
+        )
 
     def await_others(self, ends: Mapping[int, End], present: set[int]) -> bool:
         """If too few vantages have tried these ends, the others do once they come."""

@@ -191,19 +191,9 @@ class Block:
         await self._review.look(prefix, is_late=True)
 
     async def _trace_all(self, prefixes: list[int]) -> None:
-        tasks, bulk, first = self._prober.tasks, self._context.bulk, constants.FIRST_PREFIXES
-
-        async def trace_in_turn(prefix: int) -> None:
-            await bulk.enter(self._rank)
-            await self.trace(prefix)
-            bulk.leave()
-
-        rest = prefixes[first:]
-        later = tasks.spawn(
-            tasks.each(rest, trace_in_turn, min(len(rest), constants.WIDEST_WINDOW))
+        await self._prober.tasks.each(
+            prefixes, self.trace, min(len(prefixes), constants.WIDEST_WINDOW)
         )
-        await tasks.gather(map(self.trace, prefixes[:first]))
-        await later
 
     async def _sweep(self, other_than: Container[int]) -> None:
         review, saved = self._review, self._saved

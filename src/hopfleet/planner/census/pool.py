@@ -8,6 +8,7 @@ from hopfleet.core.addresses import Address
 
 ALL_ASKED = 32  # of a router's prefixes; after so many, the chance to be asked falls
 LEAST_SHARE = 1 / 64  # so that a dozen of a busy router's are asked while any outage lasts
+COOL, MOST_COOL = 0.25, 500  # of the busiest one's prefixes, and at most; it has replies to spare
 
 
 class Pool:
@@ -23,8 +24,8 @@ class Pool:
         self._parts: dict[Address, tuple[int, Address]] = {}
         self._most = 0
 
-    def spares(self, last_hop: Address, cool: float = 0.0) -> bool:
-        """Of its next prefix. Never while it has at most the `cool` share of the busiest one's."""
+    def spares(self, last_hop: Address, *, unless_cool: bool = False) -> bool:
+        """Of its next prefix."""
         router = self._identities.get(last_hop, last_hop)
         part, former = self._parts.get(last_hop, (0, router))
         self._parts[last_hop] = part + 1, router
@@ -32,4 +33,5 @@ class Pool:
         count = self._counts[router] = self._counts[router] + part + 1
         self._most = max(self._most, count)
         chance = max(ALL_ASKED / count, LEAST_SHARE)
-        return count > cool * self._most and self._random.random() >= chance
+        is_cool = unless_cool and count <= min(COOL * self._most, MOST_COOL)
+        return not is_cool and self._random.random() >= chance
