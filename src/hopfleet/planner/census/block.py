@@ -216,8 +216,9 @@ class Block:
         self._review.open.pop(prefix, None)
         self._stops.drop(prefix)
         self._second_looks.give_up(prefix, self._followers.drop(prefix))
-        guess = self._further.get(prefix) or self._hint(prefix)
+        guess = (further := self._further.get(prefix)) or self._hint(prefix)
         inquiry = Inquiry(self._context, self._views, self.precedents, prefix, guess, begun)
+        inquiry.passer = further and further.vantage
         glimpse = self._glimpses.pop(prefix, None)
         if saved := self._suspects.pop(prefix, glimpse):
             verdict = await inquiry.resume(saved, is_confirmed=saved is not glimpse)

@@ -52,6 +52,7 @@ class Inquiry:
         self._failure = Ending.NO_VANTAGE
         self.opinions: list[Opinion] = []
         self.verdict: Opinion | None = None
+        self.passer: int | None = None  # a witness that has got further than an earlier verdict
 
     async def run(self) -> Opinion | End:
         """The opinion that holds, or an end that says why none does."""
@@ -193,7 +194,7 @@ class Inquiry:
             return await self._decide_among_blind(opinions)
         if len(sound) > 1:
             await tasks.gather(map(self._look_back, sound))
-        verdict = jury.best(sound)
+        verdict = jury.best(sound, self.passer)
         for each in opinions:
             if each not in sound and each.end.hop < verdict.end.hop:
                 views.strike(each.view)

@@ -93,8 +93,8 @@ class Jury:
             each.view.leads(other.address, one.address) for each in (one, other)
         )
 
-    def best(self, opinions: Sequence[Opinion]) -> Opinion:
-        """The first, among equals."""
+    def best(self, opinions: Sequence[Opinion], passer: int | None = None) -> Opinion:
+        """The first, among equals. The `passer` has got past a stop toward this prefix."""
 
         def weight(one: Opinion) -> tuple[int, ...]:
             holder = one.trace.flow.target[: ALLOCATION_BITS // 8]
@@ -105,6 +105,7 @@ class Jury:
                 not is_passed,
                 one.trace.arrival is not None,
                 one.address not in self._stops,  # though it may have targets of its own
+                one.view.vantage == passer,
                 votes,
                 one.network in self.networks or one.address.startswith(holder),
                 sum(other.network == one.network for other in opinions),

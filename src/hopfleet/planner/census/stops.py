@@ -72,7 +72,7 @@ class Stops:
         self._beaten: set[tuple[Address, Address]] = set()  # a stop, and the end beyond it
         # By vantage, router's address and hop, unless a probe has been answered there.
         self._silences: defaultdict[tuple[int, Address, int], float] = defaultdict(float)
-        self._stopped: Counter[int] = Counter()  # by prefix
+        self._stopped: dict[int, tuple[End, ...]] = {}  # by prefix, the ends that were set aside
         self._witnesses: dict[int, View] = {}
         # How much longer a witness's paths are than those of a vantage that has found ends.
         self._longer: defaultdict[tuple[int, int], Lengths] = defaultdict(Lengths)
@@ -82,7 +82,7 @@ class Stops:
         if (address := end.last_hop) and is_certain:
             self._served.add(address)
             self._served_routers.add(self._context.router(address))
-        elif address and self._stopped[prefix] < constants.STOPS_IN_A_ROW:
+        elif address and len(self._stopped.get(prefix, ())) < constants.STOPS_IN_A_ROW:
             is_named = is_identity(address) and address != self._context.flows.address(prefix)
             case = self._case_of[prefix] = self._cases[address if is_named else end.hop]
             case.ends[prefix] = case.new[prefix] = end
@@ -123,7 +123,8 @@ class Stops:
                 context.prober.note("searched", [key])
         if case.ends and len(case.witnesses) < case.earned and not (found or case.lacks_witnesses):
             case.lacks_witnesses = context.await_others(case.ends, case.witnesses | case.vantages)
-        self._stopped.update(found.keys())
+        for prefix in found.keys() & case.ends.keys() if found else ():
+            self._stopped[prefix] = *self._stopped.get(prefix, ()), case.ends[prefix]
         case.is_on = False
         return found
 
@@ -161,7 +162,7 @@ class Stops:
                 found.update({prefix: other.end} if is_reached else {})
             elif is_reached or other.address not in case.heard:
                 case.heard.add(other.address)
-                if is_reached or await self._lies_before(prefix, end, other):
+                if is_reached or await self._is_furthest(prefix, end, other):
                     self._set_aside(end, other)
                     beyond = beyond or other.end
 
@@ -221,6 +222,14 @@ class Stops:
         self._beaten.add((end.last_hop, better.address))
         self._context.passers.add(better.view.vantage)
         self._views.stops.add(end.last_hop)
+
+    async def _is_furthest(self, prefix: int, end: End, other: Opinion) -> bool:
+        """Two routers before a silent one each lie on some way to the other. So a witness must
+        also get past the prefix's first stop, or their addresses would take turns."""
+        for each in end, *self._stopped.get(prefix, ())[:1]:
+            if not await self._lies_before(prefix, each, other):
+                return False
+        return True
 
     async def _lies_before(self, prefix: int, end: End, other: Opinion) -> bool:
         """Whether a prefix's end is short of the one that a witness has found."""
