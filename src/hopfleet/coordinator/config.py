@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Annotated, Literal
 
 import msgspec
+import psutil
 from msgspec import Meta
 
 from hopfleet.control.daemon import Member
@@ -56,7 +57,8 @@ class JobFiles(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
         )
         files = self.targets, self.vantages, self.routers, self.blocklist
         job = load_job(*files, settings, self.watch, self.origins)
-        shards = self.shards or min(shard_count(job, len(os.sched_getaffinity(0))), MAX_SHARDS)
+        machine = len(os.sched_getaffinity(0)), psutil.virtual_memory().total
+        shards = self.shards or min(shard_count(job, *machine), MAX_SHARDS)
         return dataclasses.replace(job, settings=msgspec.structs.replace(settings, shards=shards))
 
 

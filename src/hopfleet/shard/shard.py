@@ -49,6 +49,8 @@ RATE_WINDOW_S = 2.0
 PREFIXES_PER_SHARD = 22_000
 VANTAGES_TO_DOUBLE = 150  # the probes for each prefix
 CORES_PER_SHARD = 1.6  # shards take some three fifths of a large round's CPU
+# Each shard holds its work in progress, and a copy of all targets and links.
+SHARD_BYTES, BYTES_PER_TARGET, MEMORY_SHARE = 1e9, 600, 0.6
 SPARE_SHARD_FROM = 8  # shards, of which the last then only resolves aliases
 
 MakePlan: TypeAlias = Callable[[Prober, Job, int, Random, Findings, Path | None], Plan]
@@ -257,7 +259,8 @@ def _part(job: Job, index: int) -> tuple[Job, int]:
     return dataclasses.replace(job, settings=replace(job.settings, shards=shards - 1)), index
 
 
-def shard_count(job: Job, cores: int) -> int:
+def shard_count(job: Job, cores: int, memory_bytes: float = math.inf) -> int:
     """The default for `Settings.shards`."""
     work = len(job.targets) * (1 + len(job.vantages) / VANTAGES_TO_DOUBLE)
-    return max(1, min(math.ceil(work / PREFIXES_PER_SHARD), int(cores / CORES_PER_SHARD)))
+    room = MEMORY_SHARE * memory_bytes / (SHARD_BYTES + BYTES_PER_TARGET * len(job.targets))
+    return max(1, int(min(math.ceil(work / PREFIXES_PER_SHARD), cores / CORES_PER_SHARD, room)))
