@@ -6,7 +6,7 @@ from collections.abc import Container, Hashable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import cached_property
-from itertools import compress
+from itertools import chain, compress
 
 from hopfleet.core.addresses import is_identity
 from hopfleet.core.findings import Ending
@@ -100,6 +100,9 @@ class Origin:
         await self._work.finish()
         for route in self.routes:
             await route.own.written
+        for prefix in chain(*self._waiting.values()):  # each leads a tree, and so can lead no other
+            if prefix not in self._joined:
+                self._tracer.prober.note("members", prefix, prefix)
         self._look_around()
 
     def _look_around(self) -> None:
@@ -254,7 +257,7 @@ class Origin:
             sites[goal.node if goal else None].append(prefix)
         for node, some in sites.items():
             if not node:
-                self._work.start(self._place_nameless(route, some))
+                self._work.start(self._place_nameless(route, route, some))
             elif site := self._site(route, self._goal(some[0]), some, can_wait=not self._is_traced):
                 self._work.start(self._place_named(route, site, some))
             else:
@@ -281,9 +284,9 @@ class Origin:
         if nameless := [
             k for k in self._held(site, prefixes) if not (k in leaders or self._goal(k))
         ]:
-            await self._place_nameless(route, nameless)
+            await self._place_nameless(route, site, nameless)
 
-    async def _place_nameless(self, route: Route, prefixes: list[int]) -> None:
+    async def _place_nameless(self, route: Route, at: Route | Site, prefixes: list[int]) -> None:
         """Many routers may answer from one address that is no identity, such as a link-local one.
         The way there from the last router that has one tells them apart."""
         tracer, rank = self._tracer, self._tracer.rank(self._destination, Stage.GRAFT)
@@ -302,8 +305,9 @@ class Origin:
             sites[route.tree.goal if prefix == route.tree.prefix else tuple(way)].append(prefix)
 
         await tracer.tasks.each(prefixes, name, min(len(prefixes), constants.LARGE_BLOCK))
-        for way, some in sites.items():
-            if site := self._site(route, way, some, can_wait=False):
+        for way, named in sites.items():
+            some = self._held(at, named)
+            if some and (site := self._site(route, way, some, can_wait=False)):
                 self._work.start(self._join(route, site, some))
 
     async def _join(self, route: Route, site: Site, prefixes: list[int]) -> None:

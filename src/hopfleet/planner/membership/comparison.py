@@ -258,7 +258,7 @@ class Comparison:
 
     def _draw(self, difference: Difference, count: int) -> list[Test]:
         """Evenly over the cheap routers. None if all would hold the round up."""
-        prober, tests = self._tracer.prober, difference.tests
+        prober, tests = self._tracer.prober, [k for k in difference.tests if not k.place.is_vain]
         tests = [k for k in tests if all(can_give(prober, at.address) for at in k.place.likely[:2])]
         sharing = Counter(test.place.likely[0].node for test in tests)
 

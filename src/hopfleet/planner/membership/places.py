@@ -8,6 +8,7 @@ from typing import TypeAlias
 
 import numpy as np
 
+from hopfleet.core.addresses import Address
 from hopfleet.maps.arrays import Array
 from hopfleet.planner import constants
 from hopfleet.planner.graph import Arc, Interface, Node
@@ -161,12 +162,12 @@ class Panel:
         self._places: list[Place] = []  # by vantage, and then by hop
         self._owners: list[int] = []  # of each place: the number of its vantage
         self._numbers: list[int] = []  # and of its router
-        self._routers: dict[tuple[Node, bool], tuple[int, Interface]] = {}
+        self._routers: dict[tuple[Address, bool], tuple[int, Interface]] = {}
         self._steps: dict[tuple[Interface, int], list[Place]] = {}
         self._forks: dict[_Fork, Place] = {}
         self._passers = Counter[_Fork]()  # vantages, by fork
         self._width = 0  # the branches of all forks on the way, inner or not
-        self._given: dict[tuple[int, int], Place] = {}
+        self._given: dict[tuple[int, int, Interface], Place] = {}
 
     def is_past(self, at: Interface) -> bool:
         """Whether it lies beyond an outer panel, where answers depend on the last hop."""
@@ -188,7 +189,7 @@ class Panel:
             owner = self._owners[-1] + 1 if self._owners else 0
             for arc in filter(self._has, paths.spine):
                 for n, place in enumerate(paths.along(arc)):
-                    key = (at := place.likely[0]).node, bool(place.beyond)
+                    key = (at := place.likely[0]).identity, bool(place.beyond)
                     self._numbers.append(self._routers.setdefault(key, (len(self._routers), at))[0])
                     place.usual -= {k for k in place.usual if k and self.is_past(k)}
                     self._places.append(place)
@@ -201,13 +202,14 @@ class Panel:
                     self._forks[fork] = paths.place(hop, arcs[0].links[0].far, arcs)
 
     def at(self, vantage: int, hop: int, likely: Interface) -> Place:
-        if (vantage, hop) not in self._given:
+        if (key := (vantage, hop, likely)) not in self._given:
             self._tree.refresh()
             paths = _Paths(self._tracer, self._tree, vantage)
-            place = self._given[vantage, hop] = paths.place(hop, likely)
+            place = self._given[key] = paths.place(hop, likely)
             # Branches of unequal length add up in more ways than a tree has seen.
-            place.is_vain = hop > paths.shortest and not paths.are_even
-        return self._given[vantage, hop]
+            is_longer = hop > paths.shortest and not paths.are_even
+            place.is_vain = is_longer and likely in self._tree.answered
+        return self._given[key]
 
     def admit(self, place: Place, answer: Interface) -> None:
         """The leader has got it, so it may be a branch for all vantages that take that step."""
