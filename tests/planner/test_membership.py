@@ -125,6 +125,13 @@ def test_a_large_class_that_lacks_a_branch_is_told_apart():
     assert len({*block.strangers()} ^ {*range(1, 2_000, 4)}) < 5
 
 
+def test_a_busy_router_is_not_asked_though_others_are_hotter():
+    block = Block(lambda _: USUAL)
+    block.prober.heat = lambda at: 0.3 * (at == address("p4"))
+    assert block.strangers() == []
+    assert block.replies()[address("p4")] == 0 < block.replies()[address("p3")]
+
+
 def test_no_division_goes_on_through_the_hottest_router():
     block = Block(lambda flow: f"a b {'pq'[flow.prefix % 2]} in agg z", prefixes=2_000)
     assert len(block.strangers(range(100))) == 50

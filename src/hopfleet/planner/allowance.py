@@ -28,7 +28,9 @@ USUAL_RATE, FEWEST_PROBES = 50.0, 2
 # What a step that asks every prefix plans for one router: so many seconds of its replies, or a
 # reply for one prefix in so many. The census takes far longer than that at the largest last hop.
 PLANNED_S, PLANNED_PREFIXES = 2.0, 32
-NEARLY_HOTTEST = 0.9
+# Heats: up to which a busy router gets such probes, for a hub lies on every block's trees; and
+# those that are known to put paths right.
+COOL, NEARLY_HOTTEST = 0.15, 0.9
 
 
 def has_room(prober: Prober, router: Address, least_s: float = LEAST_LOAD_S) -> bool:
@@ -71,6 +73,8 @@ class Allowance:
 
     def replies_each(self, router: Address) -> float:
         """What a step may plan to draw from a router, for each prefix."""
+        if self._prober.heat(router) > COOL and self._prober.load_s(router) > LEAST_LOAD_S:
+            return 0.0
         rate = min(self._prober.learned_rate(router) or math.inf, self._rate, USUAL_RATE)
         return rate * max(PLANNED_S / self._prefixes, 1 / PLANNED_PREFIXES / USUAL_RATE)
 
