@@ -7,7 +7,7 @@ from functools import cache
 from itertools import pairwise, product
 from typing import NamedTuple, TypeAlias
 
-from hopfleet.core.addresses import Address, is_identity
+from hopfleet.core.addresses import Address, is_identity, share_a_link
 from hopfleet.core.findings import Purpose
 from hopfleet.core.job import Router
 from hopfleet.core.probes import Result
@@ -130,6 +130,7 @@ class Proving:
         self._prober = prober
         # Of listed and confirmed aliases, which the map too takes for one router.
         self._routers = {a: each.addresses[0] for each in inventory for a in each.addresses}
+        self._joined: set[Pair] = set()  # the proven pairs, by router
         self._ends = OrderedDict[tuple[object, ...], _End]()  # by flow, hop and address
         self._into: dict[Address, dict[Pair, None]] = {}  # proven or tried, by far end
         self._wavering_from: set[tuple[int, Address]] = set()  # with the vantage that saw it
@@ -387,7 +388,7 @@ class Proving:
         for wave in range(WAVES):
             is_suspect = tainted or self._is_suspect(pair)
             spared, willing, share = self._shares(near, far)
-            needed = rules.weight_needed(is_suspect)
+            needed = self._weight_needed(pair, is_suspect)
             repeats = _repeats(spared.prospect, willing.prospect, share, needed)
             if is_suspect and not wave:
                 repeats = FIRST_REPEATS, FIRST_REPEATS
@@ -413,7 +414,7 @@ class Proving:
             is_thin = tainted and near.unanswered + far.unanswered - lost > min(repeats) // 3
             if is_thin and not await self._stays_silent(pair, sighting, results):
                 break
-            needed = rules.weight_needed(tainted or self._is_suspect(pair))
+            needed = self._weight_needed(pair, tainted or self._is_suspect(pair))
             if _weight(near.answered, near.unanswered, far.answered, far.unanswered) >= needed:
                 self.loss.count(first[0], lost=first[1])
                 return True
@@ -421,14 +422,32 @@ class Proving:
             self._ends.pop(_place(flow, end.hop, end.address), None)
         return False
 
+    def _weight_needed(self, pair: Pair, is_suspect: bool) -> int:
+        """A router that answers from its egresses has a pair for each way in and each way out. They
+        are all one link between two routers, and only the first needs its proof."""
+        if not is_suspect and self._by_router(pair) in self._joined and self._is_egress(pair[1]):
+            return rules.PAIRING_WEIGHT
+        return int(rules.weight_needed(is_suspect))
+
+    def _by_router(self, pair: Pair) -> Pair:
+        near, far, gap = pair
+        return self._routers.get(near, near), self._routers.get(far, far), gap
+
+    def _is_egress(self, address: Address) -> bool:
+        return any(share_a_link(address, far) for far in self.links.fars.get(address, ()))
+
     def _shares(self, near: _End, far: _End) -> tuple[_End, _End, float]:
         """The end that is hot or alone loses replies, the other end, and the first one's share."""
         prober = self._prober
         heat = {end: prober.heat(end.address) for end in (near, far)}
-        # A hub's addresses each look cool until they are known to be one router, and all that lead
-        # to `far` may be. That is reason to spare them, but not at a warm router's cost.
-        together = sum({prober.heat(pair[0]) for pair in self._into[far.address]})
-        heat[near] = max(heat[near], min(together, max(heat[far] / 2, 2 * constants.SPARED_HEAT)))
+        # A hub's addresses each look cool until they are known to be one router. That is reason to
+        # spare those that may be, but not at a warm router's cost.
+        piece, other, pieces = near, far, [pair[0] for pair in self._into[far.address]]
+        if self._is_egress(far.address):
+            piece, other, pieces = far, near, [*self.links.fars.get(near.address, ())]
+        together = sum(set(map(prober.heat, pieces)))
+        most = max(heat[other] / 2, 2 * constants.SPARED_HEAT)
+        heat[piece] = max(heat[piece], min(together, most))
         tight = {end: prober.learned_rate(end.address) is not None for end in heat}
         willing, spared = sorted(heat, key=lambda k: (tight[k], k.unanswered > 0, heat[k]))
         if willing.unanswered or tight[willing]:
@@ -480,6 +499,7 @@ class Proving:
 
     def _add_proven(self, pair: Pair) -> None:
         self.proven.add(pair)
+        self._joined.add(self._by_router(pair))
         self.doubted.discard(pair)
         near, far, gap = pair
         self._into.setdefault(far, {})[pair] = None
@@ -498,5 +518,6 @@ class Proving:
         near, far, gap = pair
         if not await self._ends_repeat(pair, sighting, {}, tainted=True):
             self.proven.discard(pair)
+            self._joined.discard(self._by_router(pair))
             if not gap:
                 self.links.discard(near, far)
