@@ -151,7 +151,8 @@ class Block:
     async def _pass_stop(self, case: Case) -> None:
         """Trace again from a vantage that gets further. Most may be stopped there once more."""
         if stopped := await self._stops.find(case):
-            self.precedents = Precedents(self._context, self._views)
+            for stop in filter(None, {end.last_hop for end in case.ends.values()}):
+                self.precedents.forget(stop)
             self._further |= stopped
             await self._trace_all(sorted(stopped))
         self._call_witnesses()

@@ -87,7 +87,7 @@ class Cohorts:
                 await self._prober.sleep(TICK_S)
             await self._window.enter(1)
             if row >= constants.FIRST_PREFIXES:
-                await self._context.bulk.enter(self._views.rank)
+                await self._context.bulk.enter(row - len(self._prefixes))  # most left goes first
                 self._borrowed += 1
             self._begin(row)
         if self._left:

@@ -31,6 +31,12 @@ class Precedents:
         # With a second opinion's last hop: that of the winner, once a third was heard.
         self.disputes: dict[tuple[Address, Address], Future[Address | None]] = {}
 
+    def forget(self, stop: Address) -> None:
+        """All that may have favoured a last hop which has proved to be a stop."""
+        self.jury.networks.discard(stop[: constants.NETWORK_BYTES])
+        self.rivals.pop(stop, None)
+        self.disputes = {pair: it for pair, it in self.disputes.items() if stop not in pair}
+
 
 class Inquiry:
     """`last` is the prefix's end in the last map or for a witness. It says only where to begin.

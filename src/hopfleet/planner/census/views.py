@@ -21,7 +21,7 @@ from hopfleet.topology.ends import End, likeliest_end
 class Views:
     def __init__(self, context: Context, prefixes: list[int], rank: int) -> None:
         self._context, self._prober, self._vantages = context, context.prober, context.vantages
-        self._prefixes, self.rank = prefixes, rank
+        self._prefixes, self._rank = prefixes, rank
         self._views: dict[int, View] = {}  # the best first
         self._has_yielded = False
         self._owners: dict[tuple[int, Address, Address], Task[bool]] = {}
@@ -106,7 +106,7 @@ class Views:
         return self._views[vantage]
 
     def _new_view(self, vantage: int, may_yield: Callable[[], bool]) -> View:
-        asker = Asker(self._context, vantage, self._prefixes[0], self.rank)
+        asker = Asker(self._context, vantage, self._prefixes[0], self._rank)
         return View(asker, may_yield)
 
     def _may_yield(self) -> bool:
