@@ -45,6 +45,9 @@ The largest remaining waste is that the outer comparison runs beside the search,
 - **Bisecting a mended flow** to where it leaves the spine. On 9,000 prefixes it cost 7,000 probes, and left 0.6 and 1.1% of spines wrong against 0.9%. Nearly all wrong steps lead to hot routers,
   where no place is drawn, and rejoin at the same distance.
 - **A sixteenth of a reply for each prefix** at one router, beside two seconds of replies, was too much for a fault test's bound on a long chain. It is now a thirty-second, or those two seconds.
+- **Prices alone** did not spare the hubs. In a full-size round on real processes, three had given this step 6,400 to 7,800 replies after 12 minutes, since a hub lies on every block's trees.
+  A busy router with over 15% of the hottest one's load now gets no places.
+- **A late batch can overtake an earlier one.** On `small` `narrow` 44 a looping prefix so came to lead a tail, and 1% of the paths ended short. A site now waits while a fitter prefix is on its way.
 - The code is no smaller. Forks, second last hops, late strangers that already lead a tail and mending take what the single test saved.
 
 ## Why paths are wrong
@@ -59,4 +62,4 @@ Each wrong path of 10,000 was set against the truth for its prefix, its leader a
 | only the tail's is | 134 | 15 | 29 |
 
 So membership was never the cause. Wrong spines are 0.5 to 1.1 points, and the rest are false branches and doubted silences.
-False branches come in lumps of several points: see [the exchange](bugs/exchange-joined-two-routers.md) and [the egress](bugs/diamond-lent-through-an-egress.md).
+False branches come in lumps of several points: see [the exchange](bugs/exchange-joined-two-routers.md), [the faces](bugs/false-face-in-the-surest-rank.md) and [the egress](bugs/diamond-lent-through-an-egress.md).

@@ -47,3 +47,18 @@ def test_faces_that_are_known_aliases_share_their_ways_out(tmp_path):
     measure(sketch, 2, [10, 3, 41])
     infer(sketch, 1, [11, 2, 30, 5])
     assert path_of(sketch.build(tmp_path), 1, 1) == "11 2 31 5"
+
+
+def test_a_neighbour_with_two_of_its_ways_out_costs_a_router_no_faces(tmp_path):
+    """Only those that see 30 have seen 40, so it could be a face beside 31 or 32."""
+    sketch, faces = Sketch(4, vantages=6), [30, 30, 30, 31, 31, 32]
+    one_budget(sketch, 30, 31, 32, 40)
+    for far in 50, 60, 70, 80:  # loopbacks
+        sketch.link([90, far])
+    for vantage in range(3):
+        measure(sketch, 2, *([10 + vantage, 2, 40, far] for far in (50, 60)), vantage=vantage)
+    for vantage, face in enumerate(faces):
+        ways = [[10 + vantage, 2, face, far, 7] for far in (50, 60, 70, 80)]
+        measure(sketch, 0, *ways, vantage=vantage)
+    map_ = sketch.build(tmp_path)
+    assert [path_of(map_, v, 0).split()[2] for v in range(6)] == [f"{face}!" for face in faces]

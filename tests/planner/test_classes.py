@@ -2,13 +2,15 @@
 
 import pytest
 
+from hopfleet.core.findings import Ending
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate
 from hopfleet.maps.answers import Share
 from hopfleet.maps.reader import Map
 from hopfleet.maps.traffic import through_router
 from hopfleet.planner import allowance
-from hopfleet.planner.membership import places
+from hopfleet.planner.membership import Comparison, places
+from tests.planner.test_origins import rows
 from tests.planner.test_path_ends import play
 from tests.support.maps import Sketch, path_of
 
@@ -81,3 +83,16 @@ def test_a_last_hop_that_only_one_branch_serves_gets_a_tree_of_its_own(tmp_path,
     assert result.path(0, 0) == "gw0 up0 core a|b join pe border agg edge"
     paths = {result.path(0, 30 + n) for n in range(targets)}
     assert paths == {"gw0 up0 core a join pe border agg other"}
+
+
+def test_no_loop_leads_a_tail_while_fitter_prefixes_are_still_being_compared(tmp_path, monkeypatch):
+    async def slowly(self, ends, strangers=Comparison.strangers):
+        if any(end.ending is not Ending.LOOP for end in ends.values()):
+            await self._tracer.prober.sleep(150)
+        return await strangers(self, ends)
+
+    monkeypatch.setattr(Comparison, "strangers", slowly)
+    drawing = Drawing().sites("core pe border agg edge#", 3, 6, [Fate.DARK, Fate.LOOP])
+    result = play(drawing, tmp_path, one_origin=True)
+    leaders = [row["tree"] for row in rows(result, "trees")]
+    assert result.run.network.prefixes["fate"][leaders].tolist() == [Fate.DARK] * 3

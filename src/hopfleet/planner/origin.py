@@ -70,7 +70,8 @@ class Origin:
         self._founded: list[tuple[Route | Site, Task[Route]]] = []  # for strangers to the first
         self._joined: dict[int, tuple[int, End]] = {}
         self._work = Group(crew.tracer.tasks)
-        self._batches = 0  # under way
+        self._batches = self._moves = 0  # under way: from the census, and from class to class
+        self._fit: set[Interface] = set()  # last hops with a prefix that is fit to lead
         self._has_ends: Future[None] = Future()
         self._is_traced = False  # the census has only loops and revisions left
         destination.lossy_after = crew.census.lossy_after
@@ -89,7 +90,7 @@ class Origin:
 
     async def place(self) -> None:
         """Put each prefix in a tree for its class and last hop, as the census finds it."""
-        while not self._census.done:
+        while not self._census.done or self._fresh or self._batches or self._moves:
             self._take_ends()
             is_idle = self._work.is_idle and all(each.own.written.done for each in self.routes)
             if is_idle and self._is_traced:
@@ -130,6 +131,8 @@ class Origin:
             self._fresh.append(prefix)
             if goal := self._goal(prefix):
                 self._destination.last_hops[goal] = None
+                if self._unfitness(prefix) <= 1:
+                    self._fit.add(goal)
             if len(self._ends) == constants.FIRST_ENDS:
                 self._tracer.tasks.resolve(self._has_ends, None)
 
@@ -218,6 +221,7 @@ class Origin:
                 self._note(at.tree, self._hold(at, some))
             else:
                 self._seat(route, list(self._hold(route, some)))
+            self._moves -= 1
 
         kinds: defaultdict[tuple[Difference, frozenset[Route]], list[int]] = defaultdict(list)
         only = frozenset([route])
@@ -226,6 +230,7 @@ class Origin:
             left = self._left[prefix] = self._left[prefix] | only if prefix in self._left else only
             kinds[difference, left].append(prefix)
         for each in kinds.items():
+            self._moves += 1
             self._work.start(move(*each))
 
     async def _find_home(
@@ -258,7 +263,12 @@ class Origin:
         for node, some in sites.items():
             if not node:
                 self._work.start(self._place_nameless(route, route, some))
-            elif site := self._site(route, self._goal(some[0]), some, can_wait=not self._is_traced):
+                continue
+            is_coming = self._batches + self._moves > 0 and not self._fit.isdisjoint(
+                node.interfaces
+            )
+            can_wait = is_coming or not self._is_traced
+            if site := self._site(route, self._goal(some[0]), some, can_wait=can_wait):
                 self._work.start(self._place_named(route, site, some))
             else:
                 self._waiting[route] += some

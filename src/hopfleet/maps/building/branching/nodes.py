@@ -30,6 +30,7 @@ MOST_COMPARED = 4  # of the others before the same address; the rest follow from
 LEAST_OVERLAP = 3  # vantages that would have seen both of two addresses, were they not faces
 LEAST_VIEWERS = 4  # of two addresses together, for them to be faces, or all of a smaller fleet
 LEAST_REPLIES = 12  # to each viewer, of which a balancer would have drawn some from the other
+SURE_WAYS_OUT = 6  # in common, beyond which more make two faces no surer
 LEAST_ALIASES = 3  # before one set of links, for it to be all that their router has
 # No balancer gives one link 3 times as many flows as another, with 4 added to those for chance.
 UNEVEN, CHANCE_FLOWS = 3, 4
@@ -188,8 +189,9 @@ def _faces(index: ix.Index, router: Array, identity: Array, views: Array) -> tup
     kept[kept] = _in_common(views, a[kept], b[kept]) == 0
     a, b, is_one = a[kept], b[kept], is_one[kept]
     # The budget joins routers on slight signs, so common ways out count for more.
-    leads_alike = _in_common(way_out, a, b) > 1
-    ranks = is_one & leads_alike, leads_alike, is_one, np.ones(len(a), bool)
+    common = _in_common(way_out, a, b)
+    surest = (is_one & (common >= least) for least in range(SURE_WAYS_OUT, 1, -1))
+    ranks = *surest, common > 1, is_one, np.ones(len(a), bool)
     sound = _agreeing(router, views, a, b, ranks)
     return a[sound], b[sound]
 
