@@ -437,3 +437,9 @@ def test_a_halted_shard_trusts_only_slots_that_were_made_after_its_answers_were_
         booker.accept(Slots(1, now, True), now)
         halted += [turn] * booker.is_halted
     assert halted == [5, 6]
+
+
+def test_the_next_hops_of_one_flow_do_not_leave_together_even_in_a_fast_stream():
+    counter = Counter(ONLY_HUB)
+    counter.book((n, 0, 10 + n, 0, 0, 0.0, 0.0, (), ()) for n in range(9))
+    assert len(counter.slots) == 9 and most_excess(list(counter.slots.values()), 100) == 0

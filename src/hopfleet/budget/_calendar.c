@@ -114,7 +114,8 @@ static PyObject *clerk_submit(Clerk *clerk, PyObject *args) {
     const char *at = PyBytes_AS_STRING(packed), *end = at + PyBytes_GET_SIZE(packed);
     if (!is_well_packed(at, end)) return PyErr_Format(PyExc_ValueError, "malformed claims");
     make_room(&clerk->by_address), make_room(&clerk->streams);
-    for (const Wish *wish; at < end; at += size_of(wish)) {
+    double lag_s = 0;
+    for (const Wish *wish, *last = NULL; at < end; at += size_of(last = wish)) {
         const char *ahead = (const char *)(wish = (const Wish *)at);
         for (int depth = DEPTHS; depth >= 0 && (ahead += size_of((Wish *)ahead)) < end; depth--)
             fetch_wish(clerk, (Wish *)ahead, depth - 1);
@@ -125,6 +126,11 @@ static PyObject *clerk_submit(Clerk *clerk, PyObject *args) {
         if (read_outlook(clerk, wish, &claim.outlook) || count_queued(clerk, &claim.outlook, 1))
             return NULL;
         claim.outlook.doubt = doubt_of(&claim.outlook);
+        /* A loop or a refusal takes all of one flow's next hops to the same router. */
+        int goes_on =
+            last && last->vantage == wish->vantage && last->hop_limit + 1 == wish->hop_limit;
+        lag_s = goes_on && claim.outlook.doubt > UNLIKELY ? lag_s + 0.5 / clerk->first_rate : 0;
+        claim.not_before += smaller(lag_s, 2 * WINDOW_S);
         claim.order = order_of(&claim, clerk->order = larger(now, clerk->order + 1e-6));
         size_t size = (char *)&claim.outlook.footprint[claim.outlook.named] - (char *)&claim;
         Claim *kept = PyMem_Malloc(size);

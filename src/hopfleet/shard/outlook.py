@@ -115,7 +115,8 @@ class Outlook:
             return (own, _encode((like[0], basis)), *wide), flags
         if last := flow.results and self.last_before(flow, hop):
             return (own, _encode(last), *wide), flags
-        return (own, *wide), flags
+        # With nothing to go by, they get no speed from the probes that had.
+        return (own, _encode((like[0], origin)), *wide), flags
 
     def chances(self, request: Request) -> tuple[Chances, int]:
         """The footprint with its precautions, and the flags."""
