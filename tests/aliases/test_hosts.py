@@ -4,7 +4,7 @@ from itertools import count, pairwise
 
 import numpy as np
 
-from hopfleet.aliases.hosts import EXPLORED_REPLIES, Hosts, Standing
+from hopfleet.aliases.hosts import BUSY_REPLIES, EXPLORED_REPLIES, Hosts, Standing
 from hopfleet.aliases.identities import Identities
 from hopfleet.budget._calendar import pack_answers
 from hopfleet.core.addresses import parse
@@ -20,10 +20,18 @@ def end(name, link, side):
 class Sketch:
     """The `listed` routers stay whole, so that only the others' pieces are in question."""
 
-    def __init__(self, **listed):
+    def __init__(self, last_hosts=(), last_replies=(), **listed):
         routers = [Router(name, tuple(found), Budget()) for name, found in listed.items()]
-        self.identities, self.known, self.hosts, self.located = Identities(routers), {}, {}, {}
-        self._search, self._flows = Hosts(self.identities, 8, {}, {}), count(1)
+        self.identities, self.known, self.hosts, self.located = (
+            Identities(routers),
+            {},
+            dict(last_hosts),
+            {},
+        )
+        self._search, self._flows = (
+            Hosts(self.identities, 8, dict(last_hosts), dict(last_replies)),
+            count(1),
+        )
 
     def hear(self, *addresses, vantages=range(3), hops=9, rtt_s=0.05, replies=20):
         """Each vantage is a hop further away than the one before."""
@@ -199,3 +207,21 @@ def test_two_last_hops_whose_prefixes_loop_are_no_egresses_of_one_router():
         sketch.path(end("b", 0, 1), edge, end("a", link, 1), edge)
     sketch.hear(*edges, replies=EXPLORED_REPLIES)
     assert not sketch.share(*edges)
+
+
+def test_two_busy_hubs_in_one_place_may_have_some_next_addresses_in_common():
+    sketch, hubs = Sketch(), [end("a", link, 1) for link in range(2)]
+    for name, hub in zip("bc", hubs, strict=True):
+        for link in range(16):
+            (sketch.path if link > 1 else sketch.flow)(hub, end(name if link > 1 else "d", link, 1))
+    sketch.hear(*hubs, replies=50)
+    assert sketch.share(*hubs) and sketch.booked(hubs[0])[0] != sketch.booked(hubs[1])[0]
+    sketch.hear(*hubs, replies=BUSY_REPLIES)
+    assert not sketch.share(*hubs)
+
+
+def test_the_last_rounds_pieces_stay_together_until_this_round_has_explored_them():
+    host, piece = end("a", 0, 1), end("a", 1, 1)
+    sketch = Sketch({piece: host}, dict.fromkeys((host, piece), BUSY_REPLIES))
+    sketch.hear(host, piece)
+    assert sketch.share(host, piece)

@@ -28,8 +28,8 @@ def test_a_proof_earns_the_full_share_and_a_long_queue_does_not(routers):
 
 
 def test_pieces_that_different_vantages_see_divide_the_share(routers):
-    routers.admit({HUB: Standing(0.7), PIECE: Standing(0.3)})
-    assert [rate_of(routers[it].router) for it in (HUB, PIECE)] == pytest.approx([5 + 35, 5 + 15])
+    routers.admit({HUB: Standing(0.8), PIECE: Standing(0.2)})
+    assert [rate_of(routers[it].router) for it in (HUB, PIECE)] == pytest.approx([5 + 40, 5 + 10])
 
 
 def test_what_the_last_round_explored_starts_at_its_full_share(routers):
@@ -49,7 +49,7 @@ def test_the_parts_of_a_family_that_comes_apart_have_an_account_each(routers):
     assert families[0].slot_s == families[2].slot_s == 1 / 50
 
 
-@pytest.mark.parametrize(("is_lodger", "rate"), [(True, 500), (False, 50)])
+@pytest.mark.parametrize(("is_lodger", "rate"), [(True, 250), (False, 50)])
 def test_hundreds_that_have_only_their_place_in_common_are_several_routers(
     routers, is_lodger, rate
 ):

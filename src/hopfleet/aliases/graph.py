@@ -102,6 +102,9 @@ class Graph:
     def beside(self, node: Node) -> list[Node]:
         return [*self._before[node], *self._after[node]]
 
+    def may_be_on_lan(self, node: Node) -> bool:
+        return self.subnet[node].may_be_lan and node not in self._mate
+
     def may_face_onward(self, node: Node) -> bool:
         """Whether it leads to the other end of its own link, or to a router that hides that.
         A loop's step back does not count."""

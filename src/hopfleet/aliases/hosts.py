@@ -16,29 +16,32 @@ from numpy.typing import NDArray
 from hopfleet.aliases.identities import Identities
 from hopfleet.aliases.positions import Position, Positions
 from hopfleet.aliases.steps import Steps
-from hopfleet.core.addresses import Address, is_identity
+from hopfleet.core.addresses import BLOCK_BYTES, Address, is_identity
 from hopfleet.core.bookings import ECHOED
 
 # An identity is looked at whenever its replies have tripled, or grown by so many.
 LONGEST_STEP = 256
 LOOKS_PER_CALL = 600
 CANDIDATES = 6  # of each kind, in one look
+LONGEST_CHAIN = 6  # of hosts that is followed
 
 LOCATED_REPLIES = 32  # after which it is no newcomer even without Echoes, or half if it leads on
 # After so many, votes would have merged it with the rest of its router: for each next address, or
 # if it has none. A hub's pieces may take different links of the same bundles for long.
 LINKED_REPLIES, EXPLORED_REPLIES = 30, 300
+BUSY_REPLIES = 1_000  # from which on a wrong host costs the round much time
 
 SURE_VANTAGES = 3  # fewer agree by chance, so they count only between neighbours or in one block
+MOST_UPLINKS = 3  # of a last hop, counting a loop's way back
 SHARED_STEPS, COMPARED_STEPS = 2, 32
 
 
 class Standing(NamedTuple):
     seen_by: float = 0.0  # this part of the vantages
     is_located: bool = False  # it could be compared with the others
-    is_settled: bool = False  # and that has left no doubt about its host
+    is_settled: bool = False  # and none of those may be its router
     is_whole: bool = False  # no other piece of its router can stay unnoticed
-    is_lodger: bool = False  # it has nothing in common with its host but the place
+    is_lodger: bool = False  # a last hop with nothing in common with its host but the place
 
 
 class Hosts:
@@ -104,14 +107,15 @@ class Hosts:
         return changed, standings
 
     def _weigh(self, identity: Address) -> list[int]:
-        """Set its next look, and return its columns, the busiest first."""
+        """Set its next look, and return its columns, the busiest first. The last round's replies
+        part none from its host, since the links that came with them are gone."""
         replies, due_at, weights = self._counts
         columns = sorted(self._columns_of(identity), key=replies.item, reverse=True)
         total = sum(map(replies.item, columns))
         earlier = sum([self._remembered.get(self._addresses[each], 0) for each in columns])
         for column in columns:
             due_at[column] = replies[column] + min(2 * total, LONGEST_STEP) // len(columns) + 1
-            weights[column] = total + earlier
+            weights[column] = total + earlier * (identity not in self._hosts)
         return columns
 
     def _judge(
@@ -120,16 +124,22 @@ class Hosts:
         identities, weight = self._identities, self._weight(identity)
         host, is_alone, is_lodger = None, True, False
         is_explored = self._is_explored(identity)
+        # Not every egress shows as one. But two busy routers must not share on less evidence.
+        least_egresses = 1 if position.is_echoed and weight < BUSY_REPLIES else 2
         for other, is_alike in self._in_its_place(identity, columns, position):
             if identities.are_apart(identity, other):
                 continue
             is_alone = False
-            is_kindred = is_alike or all(map(identities.may_be_egresses, (identity, other)))
+            if identity in self._hosts_of(other):  # or its family would never join another
+                continue
+            egresses = sum(map(identities.may_be_egresses, (identity, other)))
+            is_kindred = is_alike or egresses >= least_egresses
             is_parted = not is_kindred and is_explored and self._is_explored(other)
             if not is_parted and 2 * self._weight(other) >= weight:  # pieces grow side by side
-                # A hub's many ingresses differ from a site's last hops in who sees them.
-                is_seen_beside = self._positions.share_a_vantage(position, self._columns_of(other))
-                host, is_lodger = other, is_seen_beside and not is_kindred
+                host, is_lodger = (
+                    other,
+                    not is_kindred and self._may_lodge(identity, position, other),
+                )
                 break
         is_whole = is_explored and (
             identities.has_aliases(identity)
@@ -137,9 +147,19 @@ class Hosts:
         )
         leads_on = any(map(self._steps.after.get, columns))
         is_located = position.is_comparable or weight * (1 + leads_on) >= LOCATED_REPLIES
-        is_clear = is_alone or (host is not None and not is_lodger)
-        is_settled = is_whole or (position.is_echoed and is_clear)
+        is_settled = is_whole or (position.is_echoed and is_alone)
         return host, Standing(position.seen_by, is_located, is_settled, is_whole, is_lodger)
+
+    def _may_lodge(self, identity: Address, position: Position, host: Address) -> bool:
+        """A site's last hops lead nowhere but back, follow few routers and have vantages in common.
+        A hub's many pieces do not."""
+        steps, columns = self._steps, self._columns_of(identity)
+        before = {near for far in columns for near in steps.before[far]}
+        routers = {self._identities.name_of(self._addresses[near]) for near in before}
+        onward = set(self._onward(columns))
+        if len(routers) > MOST_UPLINKS or (onward and not onward < before):
+            return False
+        return self._positions.share_a_vantage(position, self._columns_of(host))
 
     def _in_its_place(
         self, identity: Address, columns: list[int], position: Position
@@ -152,7 +172,10 @@ class Hosts:
         for other in self._others(identity, self._forwarding_alike(columns)):
             if not positions.echo_apart(position, self._columns_of(other)):
                 yield other, True
+        beside = self._steps.beside(columns)
         for other in self._others(identity, self._lying_alike(columns[0], position)):
+            if not beside.isdisjoint(self._columns_of(other)):
+                continue
             agreed, common = positions.compare(position, self._columns_of(other))
             is_likely = agreed >= self._sure or identities.are_close(identity, other)
             if is_likely and 2 * agreed >= common:
@@ -167,28 +190,44 @@ class Hosts:
         for far in onward:
             members |= (before := {name_of(self._addresses[n]): n for n in steps.before[far]})
             shared.update(before.keys())
-        least = min(len(onward) / 2, SHARED_STEPS)
+        # Two hubs may well have some neighbours' loopbacks, or an exchange, in common.
+        is_busy = self._counts[2, columns[0]] >= BUSY_REPLIES
+        least = len(onward) / 2 if is_busy else min(len(onward) / 2, SHARED_STEPS)
         alike = [members[other] for other, count in shared.items() if count >= least]
         return sorted(alike, key=self._counts[2].item, reverse=True)
 
     def _lying_alike(self, column: int, position: Position) -> list[int]:
-        """The surest first, and of those the busiest. Small ones will find this one themselves."""
+        """Busier ones of its own block first, then the surest, and of those the busiest. Small ones
+        will find this one themselves."""
         weights, near = self._counts[2], self._positions.near(position)
         near = near[weights[near] >= min(weights[column] / 2, LINKED_REPLIES)]
         votes = self._positions.votes(position, near)
         order = np.lexsort((-weights[near], -np.minimum(votes, self._sure)))
-        columns: list[int] = near[order[votes[order] >= 0]].tolist()
-        return columns
+        block = self._addresses[column][:BLOCK_BYTES]
+
+        def is_senior(other: int) -> bool:
+            return self._addresses[other].startswith(block) and weights[other] > weights[column]
+
+        return sorted(near[order[votes[order] >= 0]].tolist(), key=is_senior, reverse=True)
 
     def _others(self, identity: Address, columns: list[int]) -> Iterator[Address]:
-        """The first few of their identities that may have further pieces."""
-        identities, found = self._identities, {identity}
+        """Their identities that may have further pieces, until a few are outside its family."""
+        identities, found, outside = self._identities, {identity}, 0
         for other in (identities.name_of(self._addresses[each]) for each in columns):
-            if other not in found and is_identity(other) and not identities.is_listed(other):
+            if other in found or not is_identity(other) or identities.is_listed(other):
+                continue
+            found.add(other)
+            is_outside = identity not in self._hosts_of(other)
+            if is_outside or len(found) <= CANDIDATES:
                 yield other
-                found.add(other)
-                if len(found) > CANDIDATES:
-                    return
+            if (outside := outside + is_outside) == CANDIDATES:
+                return
+
+    def _hosts_of(self, identity: Address) -> list[Address]:
+        chain = [identity]
+        while (host := self._hosts.get(chain[-1])) and len(chain) < LONGEST_CHAIN:
+            chain.append(self._identities.name_of(host))
+        return chain
 
     def _is_explored(self, identity: Address) -> bool:
         identities, weight = self._identities, self._weight(identity)

@@ -21,6 +21,7 @@ WORK_PER_CALL = 400_000  # in the units of `Groups.work`: some 60 ms
 REVIEW_GROWTH = 1.3
 FEW_MARKS = 4  # up to which an address may bring its group new marks without being doubted
 FEW_BEARERS = 4  # a mark's other bearers vote again only while it is this rare
+FEW_PIECES = 8  # identities, in which the one router after an egress may be
 
 # Votes between two addresses.
 TERMINAL = 1.5
@@ -193,11 +194,13 @@ class Identities:
         return 2 * sum(map(self._may_be_egress, nodes)) >= len(nodes) > 0
 
     def _may_be_egress(self, node: Node) -> bool:
-        """An ingress follows one router, unless it is on a LAN."""
-        back = self._graph.after(node)
-        before = {self._groups.of[near] for near in self._graph.before(node) if near not in back}
-        is_shared = len(before) > 1 and not self._graph.subnet[node].may_be_lan
-        return is_shared or self._graph.may_face_onward(node)
+        """An ingress follows one router, unless it is on a LAN. A loopback leads to many."""
+        graph, of, after = self._graph, self._groups.of, self._graph.after(node)
+        if len({of[far] for far in after}) > FEW_PIECES:
+            return False
+        before = {of[near] for near in graph.before(node) if near not in after}
+        is_shared = len(before) > 1 and not graph.may_be_on_lan(node)
+        return is_shared or graph.may_face_onward(node)
 
     def _blocks(self, address: Address) -> set[bytes]:
         graph, nodes = self._graph, self._group(address).nodes()

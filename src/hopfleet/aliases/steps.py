@@ -37,3 +37,6 @@ class Steps:
                     if neighbour not in side[one] and len(side[one]) < MOST_NEIGHBOURS:
                         side[one] += (neighbour,)
         return firsts
+
+    def beside(self, columns: list[int]) -> set[int]:
+        return {each for column in columns for each in self.after[column] + self.before[column]}

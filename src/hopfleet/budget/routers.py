@@ -19,12 +19,11 @@ from hopfleet.core.job import Budget, Job
 
 # A block's newcomers get what fits beside a router's own slots, for every so many addresses there.
 BLOCK_ADDRESSES = 400
-# Pieces that no vantage sees together may stay untied. So of its share an identity gets the part of
-# the vantages that see it, and such pieces' parts add up to one. On top comes a little to start on,
-# which grows with its replies, since those tie pieces.
+# Pieces that no vantage sees together may stay untied. So the part of its share that one gets grows
+# with the vantages that see it and with its replies, and their parts add up to about the whole's.
 FIRST_PART, PART_PER_REPLY = 0.1, 1 / 700
 # More than so many in one place, with nothing else in common, are a site with several routers.
-LODGERS_PER_SHARE = 24
+LODGERS_PER_SHARE = 48
 
 # Probes start at what fits beside the tightest router that has answered. But a round must end.
 MOST_TIGHTNESS = 5.0
@@ -179,14 +178,18 @@ class Routers(dict[Address, Interface]):
         self._regroup(pieces)
 
     def admit(self, standings: Mapping[Address, Standing]) -> None:
+        changed = []
         for identity, standing in standings.items():
             router = self[identity].router
+            if standing.is_lodger != router.standing.is_lodger:
+                changed.append(router)
             router.standing = standing
             if standing.is_located and not router.is_located:
                 router.is_located = True
                 for piece in router, *router.hosted:
                     self._share_accounts(piece)
             self._allow(router)
+        self._regroup(changed)
 
     def remember(self, replies: Mapping[Address, int]) -> None:
         """What the last round has explored starts at its full rate."""

@@ -87,6 +87,8 @@ class Aliasing:
         while self._unlocated and not self.stopped:
             address, landmark = self._unlocated.popleft()
             vantage = landmark * self._vantages // LANDMARKS
+            if not self._prober.desk.is_alive(vantage):
+                continue
             echo = await self._probe(Method.ICMP, address, vantage, MAX_HOP_LIMIT, LANDMARK_RANK)
             if echo and echo.outcome is Outcome.REACHED:
                 back = echo.rtt_ms / 2000, echo.reply_hop_limit, 0
