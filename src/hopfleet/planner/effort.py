@@ -20,7 +20,7 @@ ARC_THRIFT, LEAST_EFFORT = 0.25, 0.55
 STRETCH_WORTH, LIKELIER = 64, 8
 STRETCH_THRIFT = 1.5  # the power of the price, as other trees' flows pass a hot router anyway
 FAMILIAR = 4  # times the flows that an arc needs, at which a new stretch is worth a quarter
-PATH_WORTH = 1  # for each prefix whose paths would all list the branch
+PATH_WORTH = 1 / 8  # for each prefix whose paths would all list the branch
 NEAR_END = 6  # hops
 CARE = 10  # times the worth and the patience, while the routers have replies to spare
 
@@ -49,10 +49,12 @@ def worth_for_links(tree: Tree, node: Node, shards: int, *, is_new: bool) -> flo
     """Of a router that begins a stretch that no tree has had, or even a new arc."""
     arcs = tree.next[node]
     worth = STRETCH_WORTH * (LIKELIER if is_new or any(arc.twins for arc in arcs) else 1)
-    if tree.is_particular(node):  # only its earlier searches tell how many find a next hop
-        return worth * min(len(node.arcs) / (node.searches + 0.5), 1)
-    crossings = min([arc.flows for arc in arcs]) * math.sqrt(shards)
-    return worth / (1 + crossings / (FAMILIAR * stopping_point(width(arcs)))) ** 2
+    searches, crossings = node.searches + 0.5, 0.0
+    if not tree.is_particular(node):  # so other shards' trees pass it too, and say something
+        searches *= math.sqrt(shards)
+        crossings = min([arc.flows for arc in arcs]) * math.sqrt(shards)
+    luck = min(len(node.arcs) / searches, 1)  # of its searches, at most so many found a next hop
+    return worth * luck / (1 + crossings / (FAMILIAR * stopping_point(width(arcs)))) ** 2
 
 
 def worth_for_paths(tree: Tree, arc: Arc, prefixes: float) -> float:

@@ -151,9 +151,13 @@ class Search:
 
     def _tally(self, at: Interface) -> _Tally:
         self._tree.refresh()
-        fars = (arc.links[0].far.address for arc in self._tree.next.get(at.node, ()))
-        care = effort.CARE if all(map(self._tracer.may_search, fars)) else 1
+        care = effort.CARE if self._has_room(at.node) else 1
         return _Tally(at=at, care=care, promise=min(care, 2))
+
+    def _has_room(self, node: Node) -> bool:
+        """Whether the routers after it have."""
+        arcs = self._tree.next.get(node, ())
+        return all(self._tracer.may_search(arc.links[0].far.address) for arc in arcs)
 
     def _keys(self, arc: Arc) -> tuple[int, int]:
         """Of the arc with its present links, and of the stretch that it begins."""
@@ -189,6 +193,8 @@ class Search:
                 continue
             own, stretch = self._keys(arc)
             is_new = own not in searched and arc.flows < stopping_point(len(arc.interfaces))
+            if not (is_new or tree.is_particular(node) or self._has_room(node)):
+                continue  # many trees pass here, and none should wait for it
             worth = 0.0
             if len(node.arcs) > 1:
                 worth = effort.worth_for_paths(
@@ -270,7 +276,7 @@ class Search:
             await self._explain(flow)
         met = filter(None, map(router_of, flow.results.values()))
         if aimed.care > 1 and not all(map(tracer.may_search, met)):
-            aimed.care = aimed.promise = 1
+            aimed.care, aimed.promise, aimed.path_worth = 1, 1, 0
 
     async def _explain(self, flow: Flow) -> None:
         """A flow that meets the tree at a distance that no branch has shows another branch, or
