@@ -57,3 +57,5 @@ that network then peaked at 92 or less, and the twelve on the two above at 88. `
 
 Each sweep of new networks has found a new way for such a router to fall apart, so I expect more. A test by measurement would be better than any of
 these rules: an echo to the other end of an address's link tells an ingress from an egress. It was not built.
+
+The search among neighbours was later [replaced by positions](positions.md).

@@ -25,3 +25,5 @@ The round sends 200 probes a prefix, which is the other half of the cause.
 
 An identity's allowance is now doubled in networks of 100 to 400 interfaces, where each hop limit is held to one router's share anyway. Two seeds took 740 and 760 s, for 860 and 1,080, with peaks of 6 of 10.
 A hub in pieces that lies at several hop limits has less margin there than before.
+
+All these rules were later [replaced by positions](positions.md), the doubling too.
