@@ -24,3 +24,8 @@ That rank is divided by the number of ways out in common, the most first.
 ## Cost
 
 None seen. Built again from the same results, that map went from 90.7 to 98.5%, and two others did not change.
+
+## Two such routers in a row
+
+`small` 45 had 93.3%. One vantage alone saw its own face of both, so those shared no way out with the other faces. Two addresses that answered for one tree behind one router
+are now faces too if each has given all its vantages many replies, and no vantage has seen both. That map went to 97.4%, and nine others changed by under 0.2.

@@ -62,3 +62,12 @@ def test_a_neighbour_with_two_of_its_ways_out_costs_a_router_no_faces(tmp_path):
         measure(sketch, 0, *ways, vantage=vantage)
     map_ = sketch.build(tmp_path)
     assert [path_of(map_, v, 0).split()[2] for v in range(6)] == [f"{face}!" for face in faces]
+
+
+def test_two_routers_in_a_row_have_faces_that_only_one_vantage_sees(tmp_path):
+    sketch = Sketch(4, vantages=6)
+    for vantage in range(6):
+        way = [100 + 10 * vantage, 20, *((30, 40) if vantage else (50, 60)), 70]
+        measure(sketch, 0, *[way] * 20, vantage=vantage)
+    map_ = sketch.build(tmp_path)
+    assert [path_of(map_, vantage, 0).split()[2] for vantage in (0, 1)] == ["50!", "30!"]

@@ -71,7 +71,8 @@ class Comparison:
         self._foreign: dict[tuple[Place, Answer], Difference] = {}
         self._passed: list[_Cohort] = []
         self._screens: list[Task[None] | Task[bool]] = []
-        self._ready = tracer.tasks.spawn(self._find_last_hops()) if part is Part.INNER else None
+        self._is_inner = part is Part.INNER
+        self._last_hops: Task[None] | None = None
 
     async def strangers(self, ends: Mapping[int, End]) -> _Found:
         """Among these prefixes, and among earlier ones if these show a new difference."""
@@ -126,6 +127,7 @@ class Comparison:
         await self._tracer.prober.sleep(IDLE_S)
         if self._screens[-1] is last and all(each.done for each in self._screens):
             self._panel.clear()
+            self._last_hops = None
 
     async def _find_last_hops(self) -> None:
         """The map lists each one that the leader has met. Its tree may lack some, or take them
@@ -161,7 +163,7 @@ class Comparison:
         panel.extend(len(cohort.prefixes))
         group.start(self._table.ask(self._tree, *panel.draw(cohort.prefixes), on_odd))
         prefixes = cohort.prefixes.tolist()
-        if self._ready:  # the census has asked each at one inner place
+        if self._is_inner:  # the census has asked each at one inner place
             for prefix in prefixes:
                 _, address, hop, vantage = ends[prefix]
                 if address and hop and is_identity(address):
@@ -169,7 +171,8 @@ class Comparison:
                     place = panel.at(vantage, hop, last_hop)
                     if last_hop not in place.usual and address not in tracer.twofold.addresses:
                         examine(prefix, place, [last_hop])
-            await self._ready
+            self._last_hops = self._last_hops or tracer.tasks.spawn(self._find_last_hops())
+            await self._last_hops
         for prefix, place in panel.draw_forks(prefixes):
             group.start(try_fork(prefix, place))
         await group.finish()

@@ -263,7 +263,8 @@ class Panel:
                 share = (self._passers[fork] / len(self._vantages)) ** 2
             else:
                 share = FORK_FLOWS * self._passers[fork] / passers / len(fork) ** 2
-            share = min(share, self._room(place.likely[0]))
+                share *= self._tracer.allows(self._tree, STEP, place.likely[0])
+            share = min(share, self._allowance.replies_each(place.likely[0].address))
             count = int(share * len(prefixes) + random.random()) * (not place.is_vain)
             yield from ((prefix, place) for prefix in random.sample(prefixes, count))
 

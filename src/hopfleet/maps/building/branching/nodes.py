@@ -166,15 +166,17 @@ def _faces(index: ix.Index, router: Array, identity: Array, views: Array) -> tup
     # They may lead to another router's faces, which the budget has mostly put together.
     before = distinct(ix.pair_key(identity[ix.low(way_out)], ix.high(way_out)))
     pairs = ix.pair_key(*_behind_one_router(before, way_in, identity))
-    pairs = distinct(np.append(pairs, _open_ended(index, way_in, near, identity)))
-    a, b = ix.high(pairs), ix.low(pairs)
 
     viewers = np.bincount(ix.high(views), minlength=len(router))
-    together = viewers[a] + viewers[b]
     fleet = ix.low(views).max(initial=0) + 1
     # Few vantages will do where each has sent many flows.
     is_busy = np.bincount(index.replies.address, minlength=len(router)) >= LEAST_REPLIES * viewers
     is_busy &= viewers > 0
+    is_end = np.bincount(near, minlength=len(router)) == 0  # and so has no way out to share
+    rivals = _in_one_tree(index, way_in, is_end, is_busy, identity)
+    pairs = distinct(np.append(pairs, rivals))
+    a, b = ix.high(pairs), ix.low(pairs)
+    together = viewers[a] + viewers[b]
     kept = (together >= min(LEAST_VIEWERS, fleet)) | is_busy[a] & is_busy[b]
     kept &= together <= fleet
     kept[kept] = _in_common(way_in, a[kept], b[kept]) > 0
@@ -182,8 +184,7 @@ def _faces(index: ix.Index, router: Array, identity: Array, views: Array) -> tup
     # Few vantages may have missed each other by chance, so they need a second sign.
     is_one = identity[a] == identity[b]
     kept = is_one | (viewers[a] * viewers[b] >= LEAST_OVERLAP * viewers.max(initial=1))
-    is_end = np.bincount(near, minlength=len(router)) == 0  # and so has no way out to share
-    kept |= is_busy[a] & is_busy[b] & (is_end[a] | is_end[b])
+    kept |= is_busy[a] & is_busy[b] & (find(rivals, ix.pair_key(a, b)) != NONE)
     kept[~kept] = _in_common(way_out, a[~kept], b[~kept]) > 0
     kept[~kept] = _in_common(way_in, a[~kept], b[~kept]) > 1
     kept[kept] = _in_common(views, a[kept], b[kept]) == 0
@@ -212,16 +213,17 @@ def _agreeing(router: Array, views: Array, a: Array, b: Array, ranks: Iterable[A
     return sound
 
 
-def _open_ended(index: ix.Index, way_in: Array, near: Array, identity: Array) -> Array:
-    """The keys of pairs that answered for one tree behind one router, if nothing follows one."""
-    count = len(index.addresses.router)
-    goes_on = np.bincount(near, minlength=count) > 0
+def _in_one_tree(
+    index: ix.Index, way_in: Array, is_end: Array, is_busy: Array, identity: Array
+) -> Array:
+    """The sorted keys of pairs that answered for one tree behind one router. They need share no
+    way out if one has none, or if both are busy: the next router may have faces too."""
     address, before = ix.high(way_in), ix.low(way_in)
-    shared = (np.bincount(before)[before] > 1) & np.isin(before, before[~goes_on[address]])
-    way_in = way_in[shared]
-    met = heard_for(index, np.bincount(ix.high(way_in), minlength=count) > 0)
+    wanted = before[(is_end | is_busy)[address]]
+    way_in = way_in[(np.bincount(before)[before] > 1) & np.isin(before, wanted)]
+    met = heard_for(index, np.bincount(ix.high(way_in), minlength=len(identity)) > 0)
     a, b = _behind_one_router(met, way_in, identity)
-    return ix.pair_key(a, b)[~(goes_on[a] & goes_on[b])]
+    return distinct(ix.pair_key(a, b)[is_end[a] | is_end[b] | is_busy[a] & is_busy[b]])
 
 
 def _behind_one_router(keys: Array, way_in: Array, identity: Array) -> tuple[Array, Array]:
