@@ -35,8 +35,8 @@ def test_nor_more_often_when_its_identity_changes():
 
 
 def test_nor_once_another_router_of_its_origin_has_proved_to_be_a_stop():
-    drawing = stopped(6, [range(1, 6)], 30, Fate.DARK)
-    drawing.sites("in0|in1|in2|in3|in4|in5 m busy", 1, 5_000, [Fate.DARK])
+    drawing = stopped(20, [range(1, 20)], 30, Fate.DARK)
+    drawing.sites("|".join(f"in{n}" for n in range(20)) + " m busy", 1, 5_000, [Fate.DARK])
     count = Count(as_one_origin(drawing), seed=2)
     assert count.revisions and not count.wrong()
     assert requests_at(count, *drawing.routers("busy")) < 1.2 * 5_000

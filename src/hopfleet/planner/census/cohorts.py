@@ -165,6 +165,8 @@ class Cohorts:
             return self._end(row, model, 0)
         if sight and sight.top:
             lengths.add(sight.top)
+        elif not sight:  # as a rule, routers have answered at its first hop and the next
+            lengths.add(max(descent.first) + 1)
         self._times[row, 1], self._is_spared[row] = sent, False
         self._sort(descent, row, sight, first)
 
