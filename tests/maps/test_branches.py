@@ -167,6 +167,14 @@ def test_an_address_after_a_silent_router_does_not_name_the_router_before_it(ske
     assert path_of(sketch.build(tmp_path), 0, 1) == "1! 2! 5! 6!"
 
 
+def test_nor_does_one_that_a_per_packet_balancer_leads_to_as_well(sketch, tmp_path):
+    measure(sketch, 0, [1, 2, 4, 5])
+    measure(sketch, 1, [1, 2, 5, 6])
+    for flow, side in (0, 4), (0, 8), (1, 4):
+        sketch.probe(1, 1, [11, 12, side, 5], flow=flow)
+    assert path_of(sketch.build(tmp_path), 0, 1) == "1! 2! 5! 6!"
+
+
 def test_a_silence_stays_at_the_spines_hop_behind_a_longer_branch(sketch, tmp_path):
     measure(sketch, 0, [1, 2, 50, 6, None, 7], [1, 2, 4, 51, 6, None, 7])
     infer(sketch, 1, [11, 2, 50, 6, None, 7])

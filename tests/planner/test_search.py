@@ -117,3 +117,12 @@ def test_a_vantage_whose_flows_meet_the_tree_too_early_is_walked_again():
     tree.fresh = tree.next[c][:]  # other trees have searched the routers before it
     prober.run(Search(tracer, tree).run())
     assert tree.next[a][0].far is c
+
+
+def test_a_vantage_behind_a_per_packet_balancer_leaves_shared_routers_to_the_others():
+    prober, tracer, tree = planted(lambda _: "a b c z", "a b c z", vantages=2)
+    tracer.proving.unsteady.add(1)
+    tracer.proving.wavering_from.add((1, address("a")))
+    tree.fresh = tree.next[tracer.graph.interface(address("b")).node][:]
+    prober.run(Search(tracer, tree).run())
+    assert {flow.vantage for flow, _ in prober.sent} == {0}

@@ -116,7 +116,13 @@ async def graft(tracer: Tracer, tail: Tree, border: Border) -> None:
         tail.doors = doors
         if not tail.next:
             await _lead(tracer, tail, border, doors)
-        await tracer.tasks.gather(_enter(tracer, tail, border, *each) for each in doors.items())
+        ways = {door: tracer.steadiest(tail, places) for door, places in doors.items()}
+        for is_steady in True, False:  # so that the others join proven steps
+            await tracer.tasks.gather(
+                _enter(tracer, tail, border, door, places)
+                for door, places in ways.items()
+                if tracer.is_steady(tail, places[0][0]) == is_steady
+            )
 
 
 async def _lead(
@@ -125,7 +131,8 @@ async def _lead(
     """One flow goes ahead, since the others stop where they join it. The census's is sure to meet
     the last hop's known address, where another would have to show that its path has ended."""
     alive, rank = set(tracer.prober.alive), tracer.rank(tail.destination, Stage.GRAFT)
-    ways = ((door, *place) for door, places in doors.items() for place in places)
+    ways = [(door, *place) for door, places in doors.items() for place in places]
+    ways = [way for way in ways if tracer.is_steady(tail, way[1])] or ways
     door, vantage, hop = max(ways, key=lambda way: (way[1] in alive, way[1] == tail.witness))
     flow = tracer.flows.steady(vantage, tail.prefix, rank)
     with suppress(Unsent):

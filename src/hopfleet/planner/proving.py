@@ -133,7 +133,7 @@ class Proving:
         self._joined: set[Pair] = set()  # the proven pairs, by router
         self._ends = OrderedDict[tuple[object, ...], _End]()  # by flow, hop and address
         self._into: dict[Address, dict[Pair, None]] = {}  # proven or tried, by far end
-        self._wavering_from: set[tuple[int, Address]] = set()  # with the vantage that saw it
+        self.wavering_from: set[tuple[int, Address]] = set()  # with the vantage that saw it
         self._nearest: dict[Address, tuple[int, Address]] = {}  # the least gap before each, and who
         # A neighbour of each address that has lost replies to a flow that it also answered.
         self._lossy_before: dict[Address, Address] = {}
@@ -237,7 +237,7 @@ class Proving:
         """A true link may first be seen from behind a per-packet balancer, so other vantages get
         their turn. A false one is seen again and again, so they get it ever more rarely."""
         vantage = flow.vantage
-        if {(vantage, pair[0]), (vantage, pair[1])} <= self._wavering_from:
+        if {(vantage, pair[0]), (vantage, pair[1])} <= self.wavering_from:
             if pair[2] and pair not in self.doubted:
                 return True  # its silence may be one branch's, and another answer there
             self._doubt(pair, flow, near_hop)
@@ -288,7 +288,7 @@ class Proving:
         near, far, _ = pair
         vantage = sighting.flow.vantage
         # What follows branches of unequal length wavers too, however far on.
-        tainted = any((vantage, each.responder) in self._wavering_from for each in results.values())
+        tainted = any((vantage, each.responder) in self.wavering_from for each in results.values())
         if not await self._stays_silent(pair, sighting, results):
             return False
         if not await self._outlasts_limit(pair, sighting, results):
@@ -463,7 +463,7 @@ class Proving:
         return self._ends.setdefault(_place(flow, hop, address), _End(address, hop))
 
     def _repeat(self, flow: Flow, end: _End, times: int) -> None:
-        wavers = (flow.vantage, end.address) in self._wavering_from
+        wavers = (flow.vantage, end.address) in self.wavering_from
         footprint = [(end.address, 0.5 if wavers else 0.98)]
         like = "prove", "wavering" if wavers else "again"
         wait_s = constants.LATE_REPLY_S if end.unanswered else 0.0
@@ -480,7 +480,7 @@ class Proving:
         nears, fars = [near.address, *near.others], [far.address, *far.others]
         self.unsteady.add(flow.vantage)
         for answers in nears, fars:
-            self._wavering_from.update((flow.vantage, each) for each in answers if len(answers) > 1)
+            self.wavering_from.update((flow.vantage, each) for each in answers if len(answers) > 1)
         for ends in product(nears, fars):
             self._doubt((*ends, far.hop - near.hop - 1), flow, near.hop)
 

@@ -4,6 +4,7 @@ import math
 from collections import Counter
 from contextlib import suppress
 from dataclasses import dataclass, field
+from itertools import cycle, islice
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import NAMELESS
@@ -147,7 +148,8 @@ class Search:
 
     def _places(self, tree: Tree, tally: _Tally, flows: int) -> list[Place]:
         drawn = (tree.draw_place(tally.at.node, self._tracer.random) for _ in range(flows))
-        return list(filter(None, drawn))
+        places = self._tracer.steadiest(tree, list(filter(None, drawn)))
+        return list(islice(cycle(places), flows))
 
     def _tally(self, at: Interface) -> _Tally:
         self._tree.refresh()
@@ -286,7 +288,7 @@ class Search:
         if not reply or tree.loops or self._explained[flow.vantage] >= constants.TRIES:
             return
         tree.refresh()
-        is_steady = reply.address not in tracer.proving.wavering and reply.node in tree.next
+        is_steady = reply.node in tree.next and tracer.is_steady(tree, flow.vantage)
         if is_steady and not tree.may_meet(reply.node, (flow.vantage, hop)):
             self._explained[flow.vantage] += 1
             with suppress(Unsent):

@@ -20,7 +20,7 @@ from hopfleet.planner.graph import Arc, Graph, Interface, Link, Node
 from hopfleet.planner.probing import Flow, Flows, Footprint, Prober, Unsent
 from hopfleet.planner.proving import Pair, Proving, router_of
 from hopfleet.planner.stretches import Stretches
-from hopfleet.planner.tree import Destination, Evidence, Tree
+from hopfleet.planner.tree import Destination, Evidence, Place, Tree
 from hopfleet.planner.twofold import Twofold
 
 
@@ -228,6 +228,19 @@ class Tracer:
             return
         if _pair(link) in proving.proven and self.is_doubted(first):
             tree.prefer(arc)
+
+    def is_steady(self, tree: Tree, vantage: int) -> bool:
+        """Unless it has seen a router of its path take turns with another."""
+        if vantage not in self.proving.unsteady:
+            return True
+        spine = (tree.base or tree).spine(self.graph.vantages[vantage].node)
+        views = ((vantage, each.address) for arc in spine for each in arc.interfaces)
+        return self.proving.wavering_from.isdisjoint(views)
+
+    def steadiest(self, tree: Tree, places: list[Place]) -> list[Place]:
+        """Behind a per-packet balancer, replies fit links that the flow has not taken. So such a
+        vantage serves only where no other comes by."""
+        return [place for place in places if self.is_steady(tree, place[0])] or places
 
     def is_doubted(self, arc: Arc) -> bool:
         return self.proving.doubted.issuperset(map(_pair, arc.links))

@@ -49,16 +49,29 @@ def by_pairs(replies: ix.Replies) -> list[slice]:
 
 
 def find_taken(index: ix.Index, pool: Executor) -> ix.Taken:
-    bundles = index.bundles.key
-    inward = np.sort(ix.pair_key(ix.low(bundles), np.arange(len(bundles))))
+    named = _named_links(index)
     slices, circling = by_pairs(index.replies), find_circling(index)
     parts = [
         part
         for trees in _servings(index.prefixes.tree)
-        for part in pool.map(partial(_taken, index, inward, circling, trees), slices)
+        for part in pool.map(partial(_taken, index, named, circling, trees), slices)
     ]
     taken, flows = map(np.concatenate, zip(*parts, strict=True))
     return ix.Taken(*counted(taken, flows))
+
+
+def _named_links(index: ix.Index) -> Array:
+    """By address: the link by which all flows come to it, or NONE. Any router may lead to a silent
+    one, and a link behind a per-packet balancer may be true though it is not proved."""
+    node, links = index.nodes.node, index.links
+    far, arcs = ix.low(index.bundles.key), index.arcs.key[ix.high(index.bundles.key)]
+    only = np.flatnonzero((np.bincount(far)[far] == 1) & (gap_of(arcs) == 0))
+    named, before = np.full((2, len(node)), NONE)
+    named[far[only]], before[far[only]] = only, near_of(arcs[only])
+    named[links.far[(links.doubt == ix.PER_PACKET) & (node[links.near] != before[links.far])]] = (
+        NONE
+    )
+    return np.asarray(named)
 
 
 def find_circling(index: ix.Index) -> Array:
@@ -88,7 +101,7 @@ def _servings(tree: Array) -> list[Array]:
 
 
 def _taken(
-    index: ix.Index, inward: Array, circling: Array, trees: Array, part: slice
+    index: ix.Index, named: Array, circling: Array, trees: Array, part: slice
 ) -> tuple[Array, ...]:
     """An address with one link into it names that link. Otherwise the flow's hop before does."""
     replies, prefixes = index.replies, index.prefixes
@@ -102,18 +115,10 @@ def _taken(
     usable &= (toward == tree) | (address == prefixes.last_hop[toward])
     key, address, flow, tree = key[usable], address[usable], flow[usable], tree[usable]
 
-    ways = np.bincount(ix.high(inward), minlength=len(index.nodes.node))
-    # Any router may lead to a silent one.
-    ways[
-        ix.high(inward)[gap_of(index.arcs.key[ix.high(index.bundles.key[ix.low(inward)])]) > 0]
-    ] += 1
-    only = np.full(len(ways), NONE)
-    only[ix.high(inward)] = ix.low(inward)
-    link = np.where(ways[address] == 1, only[address], NONE)
-    # A vantage's first routers may answer from an address that others reach by a link.
+    link = named[address]
     link[ix.hop_of(key) < 2] = NONE
 
-    unclear = np.flatnonzero(ways[address] > 1)
+    unclear = np.flatnonzero(named[address] == NONE)
     probe = hashed(key, flow)
     order = probe.argsort()
     probe = probe[order]
