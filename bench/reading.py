@@ -81,7 +81,8 @@ def read_maps(old: Path, new: Path, work: Path, slow: bool) -> None:
     glance = overview(map_)
     for label, name in ("busiest", glance.routers.nodes[0].name), ("last", hops[-1]):
         run(f"crossing --exact, {label} router", "crossing", *where, name, "--exact", repeats=1)
-    run("as, busiest", "as", *where, glance.ases.nodes[0].name)
+    for busiest in glance.ases.nodes[:1]:
+        run("as, busiest", "as", *where, busiest.name)
     run("router", "router", *where, hops[len(hops) // 2])
     run("unfinished", "unfinished", *where)
     run("unseen", "unseen", *where)
