@@ -76,6 +76,18 @@ Four links left over 1% of the unchanged pairs unconfirmed, the worst 4.5%. Of t
 
 Between two cold rounds, which repeat few probes, three failed links had all their pairs marked, and a fourth 80 of 147.
 
+## Fewer unconfirmed pairs
+
+On seeds 61 to 64, seven failed links left 1.49% of the unchanged pairs marked or unconfirmed. Without any rule for doubts, 0.29% would be.
+
+| tried | unchanged pairs | further changed pairs called the same, of 7,115 on evolved networks | kept |
+|---|--:|--:|---|
+| a first-seen branch is excused where flows held at its fork | 0.84% | 0 | yes, if enough flows held to have found it |
+| two ways are the same if each answered the vantage in both rounds | 0.94% | 10 | no: it hides a change of provider |
+| the same, unless both were measured for the pair | 1.46% | 0 | no |
+
+On new seeds, 71 to 75, it was 0.39%, and at worst 0.85%. Better maps account for much of that: seeds 65 to 67 were under 0.7% before this rule.
+
 ## Cost
 
 No probes. On synthetic maps of 500,000 prefixes and 5.8 million replies, under a profiler on busy cores, `diff` took 7 s of CPU where it had taken 4, and 12 s with 498 causes.

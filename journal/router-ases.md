@@ -28,4 +28,13 @@ A path is right if it is that of one true flow, silent routers included. Tuned o
 | the router's where it wins by 0.9, else the origin; also the origin after a silence | 92.4 to 100% | |
 | the same by 0.6 | 98.3 to 100% | kept, and an AS between two visits to another is dropped |
 
+Seeds 71 to 75 then gave 99.2% or more, but for one with 84.2%: a busy border router answered from its side toward a third AS. Two more rules followed.
+
+| rule | that seed |
+|---|--:|
+| a single hop between two ASes that are neighbours is dropped | 89.2% |
+| an address with several routers before it, beside other addresses, says nothing against its router's AS | 95.8% |
+
+On new seeds, 81 to 85: 99.7, 99.2, 99.7, 96.8 and 97.8%. A wrong path counts against these too. No larger network was tried.
+
 We first took origins alone, on the strength of three seeds that all gave over 99%.
