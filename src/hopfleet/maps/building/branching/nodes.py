@@ -173,7 +173,9 @@ def _faces(index: ix.Index, router: Array, identity: Array, views: Array) -> tup
     is_busy = np.bincount(index.replies.address, minlength=len(router)) >= LEAST_REPLIES * viewers
     is_busy &= viewers > 0
     is_end = np.bincount(near, minlength=len(router)) == 0  # and so has no way out to share
-    rivals = _in_one_tree(index, way_in, is_end, is_busy, identity)
+    # A doubted link may pass over a router, so it counts only where no proven one leads.
+    is_known = np.isin(way_in, ix.pair_key(far, router[near])) | ~np.isin(ix.high(way_in), far)
+    rivals = _in_one_tree(index, way_in[is_known], is_end, is_busy, identity)
     pairs = distinct(np.append(pairs, rivals))
     a, b = ix.high(pairs), ix.low(pairs)
     together = viewers[a] + viewers[b]
