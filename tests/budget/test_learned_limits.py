@@ -129,7 +129,7 @@ def among_tight_routers(kind, rate):
 
 @pytest.mark.parametrize(
     ("kind", "rate", "burst", "by_s"),
-    [(Kind.TOTAL, 10, 5, 1), (Kind.SOURCE, 1, 6, 1.4), (Kind.UNREACHABLES, 1, 1, 3)],
+    [(Kind.TOTAL, 10, 5, 2), (Kind.SOURCE, 1, 6, 1.4), (Kind.UNREACHABLES, 1, 1, 3)],
 )
 def test_a_limit_that_other_routers_have_is_learned_sooner(kind, rate, burst, by_s):
     assert not ask(by_s, limited(kind, rate, burst), at_once=10)

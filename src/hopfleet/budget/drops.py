@@ -17,6 +17,7 @@ PROBE = np.dtype([("at", "f8"), ("delay_s", "f4"), ("vantage", "i2"), ("refused"
 
 # A tie goes to the commonest, which come first.
 RATES = np.array([1, 10, 2, 5, 20, 50, 3, 4, 6, 8, 15, 25, 30, 40, 1.5, 2.5, 7, 12])
+NEAR = 0.25  # of a rate
 LARGEST_BURST, LONGEST_BURST_S = 10, 5.0  # whichever is more
 LINUX_BURST = 6  # for each source, at 10 a second, or 1 in older kernels
 JITTERS_S = np.array([0, 0.04, 0.1])  # by which the times of two probes may be out of step
@@ -150,7 +151,9 @@ def _fit(
         score /= 2
     if kind is Kind.SOURCE and not (is_lowest or -0.5 < most[rate] + 1 - LINUX_BURST < 1.5):
         score -= 0.5
-    return float(score), float(RATES[rate]), is_empty[rate, jitter] & missed
+    # A few refills cannot tell a common rate from one near it, if both drop as many of the misses.
+    is_alike = np.isclose(RATES[rate], RATES, NEAR) & (drops.max(axis=1) >= drops[rate, jitter])
+    return float(score), float(RATES[is_alike.argmax()]), is_empty[rate, jitter] & missed
 
 
 def _crowded_out(probes: Probes, missed: Mask, since: float, rates: Reals) -> float | None:

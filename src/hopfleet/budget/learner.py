@@ -22,6 +22,8 @@ SETBACK = 20  # of the replies by which a router earns its share where some are 
 RESTORED_PATIENCE = 200  # at least
 SHARED = 1.6  # times one's share, for all pieces with one limit that may be one router
 ODDS_NATS = 4.0  # by which a limit that other routers have must be likelier than not
+# Loss soon makes suspects of most routers, though seldom by their few Unreachables.
+MOST_SHARES = {Kind.TOTAL: 0.05, Kind.SOURCE: 0.05, Kind.UNREACHABLES: 1.0}
 
 
 class Learner:
@@ -165,7 +167,10 @@ class Learner:
     def _likely(self, router: Router) -> dict[tuple[Kind, float], float]:
         """The nats that such limits need. A network has few makes of router, so the more of the
         suspects have turned out to have one, the less evidence it takes."""
-        shares = {key: n / (n + len(self._suspects[key[0]])) for key, n in (+self._common).items()}
+        shares = {
+            (kind, rate): min(n / (n + len(self._suspects[kind])), MOST_SHARES[kind])
+            for (kind, rate), n in (+self._common).items()
+        }
         for kind, limit in router.limits.standing.items() if router.limits else ():
             shares[kind, limit.rate] = 1
         return {key: ODDS_NATS - np.log(share) for key, share in shares.items()}
@@ -177,7 +182,8 @@ class Learner:
             self._routers.set_apart(addresses)
             router = self._router(addresses[0])
         limits = router.limits or Limits(self._worst(addresses)[0])
-        if limits.learn(found, self._routers.now):
+        missed_at = max(at for _, at, *_ in self._misses.of(addresses))
+        if limits.learn(found, self._routers.now, missed_at):
             self._impose(router, limits)
         if len(self._told) >= self._again_at:
             self._again, self._again_at = sorted(self._suspects[Kind.TOTAL]), 2 * len(self._told)

@@ -5,6 +5,7 @@ therefore gets a *trial* now and then: its rate is doubled until it is the confi
 drops return.
 """
 
+import math
 from collections import Counter
 from collections.abc import Iterable
 from typing import NamedTuple
@@ -15,6 +16,7 @@ from hopfleet.core.findings import LimitKind as Kind
 # Replies that others had to wait behind: before a trial, in seconds of the limit; before each
 # further doubling; and at most.
 PATIENCE_S, TRIAL_PATIENCE, MOST_PATIENCE = 600, 40, 60_000
+LEASED_S = 0.5  # for which earlier slots still run
 REVISED_S = 5.0  # for which the same drops may yet be explained by another kind of limit
 
 
@@ -42,13 +44,17 @@ class Limits:
     def on_trial(self) -> dict[Kind, float]:
         return {kind: it.rate for kind, it in self.standing.items() if self.rates[kind] > it.rate}
 
-    def learn(self, found: dict[Kind, float], now: float) -> bool:
-        """Whether any of these limits is news."""
+    def learn(self, found: dict[Kind, float], now: float, missed_at: float) -> bool:
+        """Whether any of these limits is news. Only misses that came despite one lower it: a piece
+        would explain the earlier ones again, by its own part of the rate."""
         before = dict(self.rates)
         self.lift(
             k for k, at in self._learned_at.items() if k not in found and now < at + REVISED_S
         )
         for kind, rate in sorted(found.items() - before.items()):
+            is_untried = missed_at < self._learned_at.get(kind, -math.inf) + LEASED_S
+            if is_untried and rate < self.rates.get(kind, 0):
+                continue
             self._learned_at[kind] = now
             patience = round(PATIENCE_S * rate)
             if kind in self.on_trial:
