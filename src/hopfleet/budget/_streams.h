@@ -113,6 +113,10 @@ static int has_met_frail(const Stream *s) {
     return 0;
 }
 
+static int is_tight(const Account *router) {
+    return router->frail || router->limited || router->tightness > 1 || router->copies > 0.5;
+}
+
 static float standing(const Count *count) { return larger(count->excess, count->surprises); }
 
 /* A full stream keeps the routers that it reaches most, or that the whole fleet surprises most. */
@@ -146,7 +150,7 @@ static void learn(const Outlook *o, Account *router, Entries *entries, double no
     for (int i = 0; i < o->joined; i++) {
         Stream *s = o->streams[i];
         bring_up_to_date(s, now);
-        s->has_met_tight |= router && (router->frail || router->limited || router->tightness > 1);
+        s->has_met_tight |= router && is_tight(router);
         float changes[MOST_COUNTED];
         double unforeseen = answered ? 1 - answered->chance : 0;
         for (int n = 0; n < s->counted; n++) {

@@ -21,6 +21,7 @@ from hopfleet.shard.requests import Request
 
 COPIES_S = 0.15  # after a reply, by when its agent has usually handed in the copies too
 FIXED_BYTES = 14  # of a target, which all flows toward its prefix have in common
+COPIER_CHANCE = 0.6  # that a climb meets it again; a surprise there would cost several tokens
 
 Turn: TypeAlias = list[Result]  # one of a loop, in order; empty if the flow does not loop
 
@@ -34,10 +35,13 @@ class Copies:
         self._harmless: dict[bytes, int] = {}
         self._entries: dict[bytes, dict[int, int]] = {}  # into such loops, by origin and vantage
         self._climbs: defaultdict[bytes, dict[object, Task[Turn]]] = defaultdict(dict)  # by flow
+        self._copiers: dict[int, Address] = {}  # who last sent a copy, by hop limit
         self._own: set[Flow] = set()
 
     def take(self, copy: Result) -> None:
         prefix = copy.target[:FIXED_BYTES]
+        if copy.responder:
+            self._copiers[copy.hop_limit] = copy.responder
         if copy.target in self._counts:
             self._counts[copy.target][copy.id] = copy.code
         if copy.quoted_hop_limit <= 1 and copy.code > self._harmless.get(prefix, 0):
@@ -92,7 +96,8 @@ class Copies:
         counts, top, turn = self._counts.setdefault(flow.target, {}), first - 1, []
         met: defaultdict[object, list[Result]] = defaultdict(list)
         for hop in range(first, MAX_HOP_LIMIT + 1):
-            result = await self._prober.probe(flow, hop, (), ("copies",))
+            footprint = [(self._copiers[hop], COPIER_CHANCE)] if hop in self._copiers else []
+            result = await self._prober.probe(flow, hop, footprint, ("copies",))
             if result and result.outcome is Outcome.TIME_EXCEEDED:
                 await self._prober.sleep(COPIES_S)
                 top, before = hop, met[result.responder, result.quoted_hop_limit]
