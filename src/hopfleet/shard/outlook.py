@@ -161,10 +161,10 @@ class Outlook:
         return precautions + footprint, flags
 
     def _past(self, last: tuple[Address, int], doubt: float, is_live: bool) -> Chances:
-        """The router may refuse it, or one that is never heard may answer. Each is presumed of one
-        probe more than it was seen of. A live trace may always be refused."""
+        """The router may refuse it, or one that is never heard may answer. Both are presumed at
+        first. A live trace may always be refused."""
         router, part = last[0], doubt / (self._passed.get(last[0], 0) + 1)
-        refused, silent = self._refused.get(router, 0) + 1, self._silent.get(router, 0) + 1
+        refused, silent = self._refused.get(router, 0) + LIKELY, self._silent.get(router, 0) + 1
         chances = (router, doubt if is_live else refused * part), (shadow(*last), silent * part)
         return tuple([(address, -chance) for address, chance in chances if chance > SLIGHT])
 
