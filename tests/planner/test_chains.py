@@ -42,7 +42,7 @@ def test_a_search_yields_to_spanning_but_not_to_that_of_every_block():
     assert rank(0, Stage.SEARCH) < rank(3 * tracer.at_once, Stage.SPAN)
 
 
-def test_sorting_need_not_wait_for_a_trees_last_walks():
+def test_membership_need_not_wait_for_a_trees_last_walks():
     prober, tracer, tree = bench(lambda flow: f"v{flow.vantage} a b c", "c")
     mostly, spanning = Future(), Spanning(tracer)
 

@@ -100,7 +100,7 @@ def test_a_late_vantage_compares_each_prefix_with_its_tree(tmp_path, last_hop, i
 
 
 @seeds
-def test_an_origin_has_more_classes_than_sorting_looks_for(tmp_path, seed):
+def test_an_origin_has_fourteen_classes(tmp_path, seed):
     drawing, ways = Drawing(6, "gw# up#", seed), []
     for n in range(14):
         ways += announce(drawing, f"wall{n}", 2, lambda _, n=n: f"core t{n} pe border agg edge")

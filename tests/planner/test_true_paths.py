@@ -32,7 +32,7 @@ def test_every_hop_of_a_watched_path_is_measured(tmp_path, seed):
 
 
 def tight(seed):
-    """Few spots, or every pair would measure all its branches anyway."""
+    """Few optional probes, or every pair would measure all its branches anyway."""
     return Settings(budget=Budget(20, 10), seed=seed)
 
 
