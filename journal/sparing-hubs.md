@@ -49,6 +49,9 @@ Care is now the same on any map, and no longer follows the rate of finds. `small
 **The same care everywhere was too dear at full size:** 13.5M search probes for a fifth of the blocks, and 12,000 replies at each of several hubs. Most went to large trees, which searched every known fork for their paths' sake.
 That worth is now an eighth. A router's worth also falls with its earlier searches, which saved 18% of the probes in large origins and 14% with 300 vantages. Each cost 0.6 to 5 points of branches, in single runs.
 
+**Open:** `field` 33504 has 98.1% of its links, as with the old search. They lie on ways into an origin that few flows take toward few last hops, and before a router with faces.
+Aiming at each face, and not at each way in, did not help there.
+
 Aiming by the best of four ways back to a door changed nothing, as twice before. Waiting 1 s for the flows of the router before, not 3, took 5% more probes and no less time.
 
 A job of 4 targets costs so much because it maps all that 12 vantages cross: of 18,000 probes, a third each are proofs and searches, and a fifth alias probes. Only 370 are walks.

@@ -64,7 +64,7 @@ class Names:
         bounds = (
             router[order].searchsorted(router[links.near[rows]], s) for s in ("left", "right")
         )
-        for far, start, stop in zip(links.far[rows, None], *bounds, strict=True):
+        for far, start, stop in zip(links.far[rows][:, None], *bounds, strict=True):
             yield Part(far, order[start:stop], is_back)
 
     def _is_group(self, name: str) -> bool:
