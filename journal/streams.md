@@ -64,6 +64,7 @@ By then most probes at hubs were certain, so the mark-up matters less than it di
 - **Telling a silence after exactly 3.3 s.** Over a wide area the late Unreachable came after that.
 - **Better guesses of delay** cut errors over 30 ms from 23% to 6% of loops' probes, but the deep draws came from wrong guesses of routers. They were kept, as they cost nothing.
 - **Unbounded speed in a small network.** A change of route then dropped hundreds of replies. Hop limits now start slowly, which only postpones that: a long round on few paths exposes all that it has in flight.
+  The drawn detour at 45 and 80 s drops 10 to 96 replies, the last after up to 1.1 s. At 61310b0 that was 32 to 218, and 1.5 s.
 
 Not cured: blind probes of seven young streams, within an origin that had earned its speed by silence, drew a bucket down by 8.4 once in 600,000 replies (30,000 prefixes, 300 agents, no `asn`, 0.1 s between processes).
 They now have a stream of their own. One shorter run then reached 5.5, which proves little.
