@@ -11,6 +11,7 @@ from typer.testing import CliRunner
 from hopfleet.cli import app
 from hopfleet.core.errors import InputError
 from hopfleet.maps.checksums import Damaged
+from hopfleet.maps.reader import Map
 from tests.support.maps import Sketch, ip, prefix
 from tests.support.released import unpack
 
@@ -124,3 +125,10 @@ def test_the_refusal_can_cross_to_another_process():
     copy = pickle.loads(pickle.dumps(Damaged(Path("map"), OSError("cut short"))))
     assert isinstance(copy, Damaged)
     assert str(copy) == "map is damaged (cut short); fetch or copy the map again"
+
+
+def test_a_lazy_maps_column_is_indexed_like_an_array(tmp_path):
+    build(tmp_path / "map")
+    lazy, whole = (Map(tmp_path / "map", lazy=each).index.links.far for each in (True, False))
+    for rows in np.s_[-1, 2:9, :, [3, 1], [], whole > 5, ([3, 1], None)]:
+        assert np.array_equal(lazy[rows], whole[rows])

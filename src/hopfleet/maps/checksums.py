@@ -143,6 +143,8 @@ class CheckedColumn(NDArrayOperatorsMixin):
         return len(self._values)
 
     def __getitem__(self, rows: Any) -> Any:
+        if isinstance(rows, tuple):
+            return self._whole()[rows]
         places = range(len(self))[rows] if isinstance(rows, slice) else np.ravel(rows)
         if len(places) > FEW_ROWS or np.asarray(places).dtype.kind == "b":
             return self._whole()[rows]
