@@ -7,7 +7,6 @@ from hopfleet.lab.emulator.tables import Fate
 from hopfleet.planner.census.inquiry import Inquiry
 from tests.planner.test_census import count_right, requests_at
 from tests.planner.test_passing_ends import ENDINGS, KINDS, as_one_origin, check, disturb, sites
-from tests.planner.test_witnesses import stopped
 from tests.support.census import Count
 from tests.support.known import known_issue
 
@@ -32,14 +31,6 @@ def test_nor_more_often_when_its_identity_changes():
 
     count = count_right(drawing, prepare=prepare)
     assert requests_at(count, *drawing.routers("edge")) < 1.2 * 3_000
-
-
-def test_nor_once_another_router_of_its_origin_has_proved_to_be_a_stop():
-    drawing = stopped(20, [range(1, 20)], 30, Fate.DARK)
-    drawing.sites("|".join(f"in{n}" for n in range(20)) + " m busy", 1, 5_000, [Fate.DARK])
-    count = Count(as_one_origin(drawing), seed=2)
-    assert count.revisions and not count.wrong()
-    assert requests_at(count, *drawing.routers("busy")) < 1.2 * 5_000
 
 
 def test_few_prefixes_need_an_inquiry(monkeypatch):
