@@ -145,13 +145,22 @@ def test_the_map_keeps_nothing_of_an_outage(disturb, tmp_path, kind, at_s, crash
     assert retraced(check_map(drawing, network, tmp_path, *crashes)) <= set(range(8))
 
 
-@pytest.mark.parametrize(("hop", "at_s", "for_s"), [(2, 0, 30), (6, 4, 2)])
+@pytest.mark.parametrize(("hop", "starts", "for_s"), [(2, [0], 30), (6, [2, 4, 6], 2)])
 def test_nor_of_refusals_by_a_vantages_own_router_or_the_last_hop(
-    disturb, tmp_path, hop, at_s, for_s
+    disturb, monkeypatch, tmp_path, hop, starts, for_s
 ):
-    network = (drawing := sites(1)).network()
-    disturb(network, "no route", [0], hop, at_s, for_s)
-    assert retraced(check_map(drawing, network, tmp_path)) == {0}
+    """A short outage may fall between two probes, but not all of these."""
+    met = set()
+    for at_s in starts:
+        network = (drawing := sites(1)).network()
+        disturb(network, "no route", [0], hop, at_s, for_s)
+        result = check_map(drawing, network, tmp_path / str(at_s))
+        hops = [row for it in result.run.batches if "hops" in it for row in it["hops"].to_pylist()]
+        refused = {row["prefix"] for row in hops if row["outcome"] == Outcome.UNREACHABLE} & {0}
+        assert retraced(result) == refused
+        met |= refused
+        monkeypatch.undo()
+    assert met
 
 
 @pytest.mark.parametrize("kind", KINDS)
