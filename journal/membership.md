@@ -63,3 +63,6 @@ Each wrong path of 10,000 was set against the truth for its prefix, its leader a
 
 So membership was never the cause. Wrong spines are 0.5 to 1.1 points, and the rest are false branches and doubted silences.
 False branches come in lumps of several points: see [the exchange](bugs/exchange-joined-two-routers.md), [the faces](bugs/false-face-in-the-surest-rank.md) and [the egress](bugs/diamond-lent-through-an-egress.md).
+
+With the first two of those mended, `30k` 6 had 99.4% of its paths right. With all, ten new `small` seeds had 97.4 to 99.9%. Most of what is left there is `unknown`:
+a silent router beside an answering branch that the tail was not seen to take, or a reply by a longer branch that no search found.

@@ -29,3 +29,5 @@ None seen. Built again from the same results, that map went from 90.7 to 98.5%, 
 
 `small` 45 had 93.3%. One vantage alone saw its own face of both, so those shared no way out with the other faces. Two addresses that answered for one tree behind one router
 are now faces too if each has given all its vantages many replies, and no vantage has seen both. That map went to 97.4%, and nine others changed by under 0.2.
+
+The first version of that rule also took a per-packet balancer's doubted link for the shared way in, which left `small` 723 with 66.8%. Such a link now counts only where no proven one leads.
