@@ -380,14 +380,15 @@ def test_blind_probes_of_many_seasoned_streams_from_one_place_do_not_go_at_once(
 
 
 @pytest.mark.parametrize("chance", [0.1, 0.3])
-def test_a_router_outlasts_a_second_in_which_all_its_streams_chances_double(chance):
+@pytest.mark.parametrize(("times", "rate"), [(2, 60), (4, 100)])
+def test_a_router_outlasts_a_second_in_which_all_its_streams_chances_grow(chance, times, rate):
     counter, random = Counter(ONLY_HUB), Random(1)
     counter.calendar.credit({address(n): 1 for n in range(100, 20_000)})
     counter.book(claim(n, [(HUB[0], chance)], like=b"%d" % (n % 50)) for n in range(4_000))
     counter.run(10, lambda _: HUB[0] if random.random() < chance else None)
     counter.slots.clear()
-    counter.run(3, lambda _: HUB[0] if random.random() < 2 * chance else None, lag_s=1.0)
-    assert most_excess(list(counter.slots.values()), 60 / (2 * chance)) < 10
+    counter.run(3, lambda _: HUB[0] if random.random() < times * chance else None, lag_s=1.0)
+    assert most_excess(list(counter.slots.values()), rate / min(times * chance, 1)) < 10
 
 
 def test_the_hottest_router_outlasts_a_wave_of_the_planners_chances_that_all_come_true():

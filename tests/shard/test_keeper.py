@@ -21,9 +21,9 @@ def links(nears, fars):
     return [(near, far, 0, False) for near in nears for far in fars]
 
 
-def advice(keeper, news=(), shard=0):
+def advice(keeper, news=(), shard=0, informed=False):
     blank = {"cursors": Cursors(), "sightings": {}, "replies": {}, "traced": False}
-    report = Report(shard=shard, keeper=EPOCH, informed=False, news=list(news), **blank)
+    report = Report(shard=shard, keeper=EPOCH, informed=informed, news=list(news), **blank)
     return keeper.exchange(report, 0.0)
 
 
@@ -81,3 +81,10 @@ def test_a_new_keeper_books_pieces_together_from_its_start(tmp_path):
         routers = keeper.calendar.routers
         assert len({routers[piece].router for piece in pieces}) == len(pieces)
         assert {routers[piece].router.family for piece in pieces} == {routers[host].router.family}
+
+
+def test_a_new_keeper_repeats_each_shards_last_offer_even_to_an_informed_shard():
+    """It may have missed it, and would then wait for ever for blocks that are gone."""
+    offers = [(1, spare, [], [], [], []) for spare in (5, 0)]
+    keeper = Keeper(JOB, EPOCH, 0.0, [to_findings({"backlogs": offers})])
+    assert advice(keeper, informed=True).news == list(write_news({"backlogs": offers[1:]}))

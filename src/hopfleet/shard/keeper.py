@@ -75,6 +75,9 @@ class Keeper:
             [*(read_limits(last.directory) if last else ()), *to_rows(tables["limits"])]
         )
         self._history = [(name, part) for name in SHARED for part in _parts(tables[name])]
+        # A running shard skips the history. A lost link only costs probes, but an offer is awaited.
+        for shard, offer in {row[0]: row for row in to_rows(tables["backlogs"])}.items():
+            self._news += [(shard, item) for item in write_news({"backlogs": [offer]})]
 
     def book(self, booking: Booking, now: float, authority_until: float) -> Slots:
         self._answers.append(booking.answers)
