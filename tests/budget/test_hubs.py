@@ -9,6 +9,7 @@ from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Source
 from hopfleet.lab.simulator import simulate
 from tests.budget.test_overruns import overrun, tally
+from tests.support.known import known_issue
 
 EGRESS, LOOPBACK = Source.TO_DESTINATION, Source.LOOPBACK
 HUBS = {
@@ -62,4 +63,14 @@ def test_its_customers_send_packets_back_to_an_address_for_each(tmp_path):
     drawing = Drawing(12).sites("core a hub cpe#", 150, targets=2, fates=[Fate.LOOP])
     run = simulate(network := drawing.network(), network.job(), tmp_path / "map", limit_s=40)
     assert tally(drawing, run, "hub")["requests"] > 300
+    assert not overrun(drawing, run)
+
+
+@known_issue("an unlisted router with many ways in")
+def test_a_last_hop_that_each_origin_enters_by_a_chain_of_its_own(tmp_path):
+    drawing = Drawing(12)
+    for site in range(80):
+        chain = " ".join(["core", *(f"c#x{hop}" for hop in range(1 + site % 5)), "hub"])
+        drawing.sites(chain, targets=25, fates=[Fate.DARK, Fate.UNREACHABLE, Fate.LOOP])
+    run = simulate(network := drawing.network(), network.job(), tmp_path / "map", limit_s=70)
     assert not overrun(drawing, run)
