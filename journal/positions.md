@@ -36,11 +36,12 @@ On real processes at full size, with d4addc1, nearly all of the 30 hottest route
 - **A large origin's last hops** lie in a few places, and few reach 300 replies. Some 800 shared two accounts. With a share for every 24 of them, and loops no longer taken for egresses, the census of the largest origin was as fast as with no hosts at all for its first 240 s. An egress hub's pieces and a loop's faces then passed for such a site, so only last hops count, and 48 to a share.
 - **Round trips as a veto on a common next address** parted a router from the addresses by which loops return to it. Only Echoes may veto.
 - **Streams took a router's many faces for many routers**, and sped up: 350 a second at a router before 300 customers that loop. They now count replies by family, and newcomers' by /48. In a drawn network of one /48 without Echoes, 900 last hops of one prefix each go two to three times slower for it.
+- **A rate for the Echoes to each /48's newcomers** ended an excess of Echoes at that router (110 a second). But the next full-size round sent 600 alias probes a second for 3,400, probably as their workers all waited at a few large blocks. It now holds only for a /48 with most of the network. That cure was not run at full size.
 - For some minutes main had families without a pace, after a merge. `tests/budget/test_pieces.py` showed it.
 
 ## What is left
 
-- A last hop that 80 origins enter by chains of five lengths peaks at 115 to 135, as it did under the old rules. The emulator's replies go back as far as their probes came, Echo Replies too, so it looks like five routers or more.
+- A last hop that 80 origins enter by chains of five lengths peaks at 115 to 135, against 127 under the old rules, and at 230 if a third of its prefixes loop. The emulator's replies go back as far as their probes came, Echo Replies too, so it looks like five routers or more.
 - An egress that votes have merged into its neighbour's identity is booked there. On `operators` 33006 such a router peaks at 88. Letting any difference in alias signals vote against a merge might cure it, and was not tried.
 - The helper takes about 0.5 cores while a full-size round discovers addresses, where the old search took 0.2 at two fifths of the probe rate. A look takes some 0.2 ms of Python.
 - An address still gets 3 Echoes in a warm round, though its position could be saved.

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from hopfleet.budget._calendar import pack_answers
+from hopfleet.core.bookings import ALIAS, ECHO
 from hopfleet.core.findings import Signals
 from hopfleet.core.job import Budget
 from hopfleet.lab.emulator.drawing import Drawing
@@ -71,3 +72,12 @@ def test_routers_in_other_places_need_not_wait():
 @pytest.mark.parametrize(("count", "replies"), [(18, 40), (8, 150)])
 def test_many_young_pieces_share_what_one_router_can_bear(count, replies):
     assert_fits(ask_all([in_block(1, n) for n in range(count)], replies))
+
+
+@pytest.mark.parametrize(("others", "is_shared"), [(0, True), (4_000, False)])
+def test_echoes_to_newcomers_share_a_rate_only_in_a_block_with_most_addresses(others, is_shared):
+    counter = Counter(JOB, heard=[in_block(100 + n // 20, n) for n in range(others)])
+    counter.book(claim(n, [(in_block(1, n), 1.0)], ALIAS | ECHO) for n in range(300))
+    counter.run(7)
+    assert len(counter.slots) == 300
+    assert (most_excess(list(counter.slots.values()), 50) <= 2) == is_shared

@@ -171,7 +171,8 @@ class Calendar:
             part = min(ECHO_PART * (len(whole.addresses) + len(whole.hosted)), MOST_ECHO_PART)
             echoes.slot_s = whole.pace.slot_s / (1.0 if whole.name else part)
             gates.append(echoes)
-            if isinstance(block := getattr(router, "block", None), Router):
+            # Elsewhere no router can have so many of the addresses that alias probes go to.
+            if (block := getattr(router, "block", None)) and self.routers.is_most(block.identity):
                 gates.append(block.gates.get(None) or block.gates.setdefault(None, Account()))
                 gates[-1].slot_s = block.slot_s * BESIDE_PART
         if flags & ECHO and flags & ALIAS:

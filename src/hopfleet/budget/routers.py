@@ -347,6 +347,10 @@ class Routers(dict[Address, Interface]):
             router.head = self._newcomers(router.identity[:BLOCK_BYTES])
             router.block = router.head.router
 
+    def is_most(self, block: bytes) -> bool:
+        """Whether most of the network is numbered from it."""
+        return 2 * self._block_sizes[block] > len(self)
+
     def _newcomers(self, block: bytes) -> Interface:
         if block not in self._blocks:
             self._blocks[block] = self._stand_in(block)
