@@ -150,11 +150,24 @@ def test_trees_that_an_earlier_release_kept_from_its_last_map_are_traced_again(t
     assert restarts(play(drawing, tmp_path / "resumed", make_shard=resumed)) == 1
 
 
-def test_only_the_blocks_behind_a_change_are_traced_again(tmp_path, searching_s):
-    drawing = rerouted(searching_s + 2).sites("core other# last#", 6, targets=3)
-    result = play(drawing, tmp_path)
+def test_only_the_blocks_behind_a_change_are_traced_again(tmp_path):
+    """It comes when all have been spanned. A later block would have nothing to trace again."""
+
+    def drawn(at_s):
+        return rerouted(at_s).sites("core other# last#", 6, targets=3)
+
+    quiet = play(drawn(1e6), tmp_path / "quiet")
+    spanned = max(row["time"] for row in quiet.rows("hops") if row["step"] == "span")
+    result = play(drawn(spanned - quiet.run.manifest.started + 1), tmp_path / "changed")
     assert (ways(result), set(retraced(result))) == ({"p q"}, set(range(36)))
     assert result.score.paths.accuracy.share == 1
+
+
+def test_a_change_in_mid_spanning_costs_no_other_block_a_second_trace(tmp_path, searching_s):
+    drawing = rerouted(searching_s + 2).sites("core other# last#", 6, targets=3)
+    result = play(drawing, tmp_path)
+    assert set() < set(retraced(result)) <= set(range(36))
+    assert (ways(result), result.score.paths.accuracy.share) == ({"p q"}, 1)
 
 
 def test_a_round_ends_though_its_routes_never_rest(tmp_path):
