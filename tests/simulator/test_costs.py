@@ -7,7 +7,7 @@ larger rise comes from. Lower the figures after a gain.
 from hopfleet.lab.simulator import simulate
 from tests.support.lab import tiny
 
-PINNED = {"probes": 88_500, "hot_load": 2_470, "seconds": 255}
+PINNED = {"probes": 59_500, "hot_load": 1_410, "seconds": 125}
 SLACK = {"probes": 1.25, "hot_load": 1.5, "seconds": 1.5}
 
 
