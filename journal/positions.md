@@ -42,6 +42,7 @@ On real processes at full size, with d4addc1, nearly all of the 30 hottest route
 ## What is left
 
 - A last hop that 80 origins enter by chains of five lengths peaks at 115 to 135, against 127 under the old rules, and at 230 if a third of its prefixes loop. The emulator's replies go back as far as their probes came, Echo Replies too, so it looks like five routers or more.
+- A router that answers from 8 egresses into a loop looks just like 8 last hops whose prefixes loop. Parted after 30 replies, it dropped 176 to 343. Such pieces now need 300, and none of 8 rounds dropped any. They still part then.
 - An egress that votes have merged into its neighbour's identity is booked there. On `operators` 33006 such a router peaks at 88. Letting any difference in alias signals vote against a merge might cure it, and was not tried.
 - The helper takes about 0.5 cores while a full-size round discovers addresses, where the old search took 0.2 at two fifths of the probe rate. A look takes some 0.2 ms of Python.
 - An address still gets 3 Echoes in a warm round, though its position could be saved.

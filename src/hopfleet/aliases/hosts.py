@@ -233,9 +233,11 @@ class Hosts:
         identities, weight = self._identities, self._weight(identity)
         if weight < LINKED_REPLIES or identities.has_aliases(identity):
             return weight >= LINKED_REPLIES
-        if not identities.leads_on(identity):
+        columns = self._columns_of(identity)
+        onward, before = self._onward(columns), {k for c in columns for k in self._steps.before[c]}
+        if not identities.leads_on(identity) or before.issuperset(onward):  # or only round a loop
             return weight >= EXPLORED_REPLIES
-        return weight >= LINKED_REPLIES * len(self._onward(self._columns_of(identity)))
+        return weight >= LINKED_REPLIES * len(onward)
 
     def _onward(self, columns: list[int]) -> list[int]:
         onward = {far: None for near in columns for far in self._steps.after[near]}
