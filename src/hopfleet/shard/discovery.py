@@ -64,14 +64,13 @@ class Discovery:
         return released
 
     def take_failure(self, flow: Flow, result: Result, prompt_s: float) -> int:
-        """An Address Unreachable. Return the others that may have come with it, if it was held for
-        less than a whole discovery. Its router's slots must then be so much further apart."""
+        """An Address Unreachable. Return the others that may have come with it, once any has been
+        held for less than a whole discovery. Its router's slots must be so much further apart."""
         self._is_needed[toward(flow)] = True
         self._furthest.setdefault(toward(flow), {})
-        if not prompt_s < result.rtt_ms / 1000 < DISCOVERY_S:
-            return 0
-        self._part = HELD_PART
-        return self._most(flow) - 1
+        if prompt_s < (took_s := result.rtt_ms / 1000) < DISCOVERY_S:
+            self._part = HELD_PART
+        return self._most(flow) - 1 if took_s > prompt_s and self._part == HELD_PART else 0
 
     def take_passage(self, request: Request) -> None:
         """A host has answered the probe, or the time for a late error is over."""
