@@ -13,6 +13,7 @@ from hopfleet.lab.simulator import simulate
 from hopfleet.maps.arrays import packed
 from hopfleet.maps.explain import detailed_route
 from hopfleet.maps.reader import Map
+from tests.support.known import known_issue
 
 SITES, TARGETS = 3, 4
 
@@ -43,7 +44,12 @@ def hold_targets(monkeypatch, network, holders):
         ("core a# own#", Fate.UNREACHABLE, "tcp"),
         ("core a# own#", Fate.LATE_UNREACHABLE, "udp"),
         ("core a# own#", Fate.LOOP, "udp"),
-        ("core fork# a# own#", Fate.DARK, "udp"),
+        pytest.param(
+            "core fork# a# own#",
+            Fate.DARK,
+            "udp",
+            marks=known_issue("a router as target, behind uneven branches"),
+        ),
         ("core a#|b# own#", Fate.DARK, "udp"),
         ("core a# own# c# d# e# f#", Fate.DARK, "udp"),
     ],

@@ -21,6 +21,7 @@ TIGHT_SHARE = 0.002  # of the routers, from which on any other may be tight too
 SETBACK = 20  # of the replies by which a router earns its share where some are tight, for a miss
 RESTORED_PATIENCE = 200  # at least
 SHARED = 1.6  # times one's share, for all pieces with one limit that may be one router
+UNEXPLAINED = 24  # misses among three times as many probes, which loss does not come to
 ODDS_NATS = 4.0  # by which a limit that other routers have must be likelier than not
 # Loss soon makes suspects of most routers, though seldom by their few Unreachables.
 MOST_SHARES = {Kind.TOTAL: 0.05, Kind.SOURCE: 0.05, Kind.UNREACHABLES: 1.0}
@@ -110,6 +111,8 @@ class Learner:
     def _judge(self, router: Router) -> None:
         """An identity may be only a piece of a router, or hold another router too."""
         own = [*router.addresses]
+        if usual := self._as_others(router):
+            return self._learn(own, usual)
         family = [a for each in (router.whole, *router.whole.hosted) for a in each.addresses]
         worst = self._worst(own)
         alone = self._fit(worst) if len(worst) < len(own) else {}
@@ -127,6 +130,20 @@ class Learner:
             self._rest(router)
         elif router.limits.on_trial and self._misses.sure(own) >= FIRST_REST:
             self._learn(own, router.limits.on_trial)  # it has failed, whatever the cause
+
+    def _as_others(self, router: Router) -> dict[Kind, float]:
+        """The commonest limit, for one that goes on missing without it. While its other pieces
+        drain the bucket, none explains its own misses."""
+        counts = self._common.most_common()
+        common = [rate for (kind, rate), n in counts if n > 1 and kind is Kind.TOTAL]
+        rate = router.limits.rates.get(Kind.TOTAL, np.inf) if router.limits else np.inf
+        if router.name or not common or rate <= common[0]:
+            return {}
+        missed = sorted(at for _, at, _, _, is_sure in self._misses.of(router.addresses) if is_sure)
+        if len(missed) < UNEXPLAINED:
+            return {}
+        answered = np.count_nonzero(self._replies_of(router.addresses)["at"] > missed[-UNEXPLAINED])
+        return {Kind.TOTAL: common[0]} if answered <= 2 * UNEXPLAINED else {}
 
     def _rest(self, router: Router) -> None:
         """Leave it alone for a moment: a bucket that is never full again looks like loss."""

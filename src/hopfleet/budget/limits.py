@@ -45,15 +45,16 @@ class Limits:
         return {kind: it.rate for kind, it in self.standing.items() if self.rates[kind] > it.rate}
 
     def learn(self, found: dict[Kind, float], now: float, missed_at: float) -> bool:
-        """Whether any of these limits is news. Only misses that came despite one lower it: a piece
-        would explain the earlier ones again, by its own part of the rate."""
+        """Whether any of these limits is news. Misses that came despite one never raise it. Only
+        they lower it: a piece would explain the earlier ones again, by its own part of the rate."""
         before = dict(self.rates)
         self.lift(
             k for k, at in self._learned_at.items() if k not in found and now < at + REVISED_S
         )
         for kind, rate in sorted(found.items() - before.items()):
             is_untried = missed_at < self._learned_at.get(kind, -math.inf) + LEASED_S
-            if is_untried and rate < self.rates.get(kind, 0):
+            held = self.rates.get(kind, rate)
+            if rate < held if is_untried else rate > held:
                 continue
             self._learned_at[kind] = now
             patience = round(PATIENCE_S * rate)

@@ -42,7 +42,7 @@ MOST_UNSAVED = 500_000  # findings; probing waits when the store cannot keep up
 GATHER_S = 2.0  # without a further agent, after which the plan starts with those that came
 DESERTED_S = 300.0  # without any, and not counting a pause
 LINGER_S = 0.5  # between a finished shard's looks for agents that have returned
-ALIAS_GRACE_S = 15.0  # for which the resolver may outlast the plans
+ALIAS_GRACE_S = 30.0  # for which the resolver may outlast the plans
 REPEATED_BATCHES = 2  # whose news an earlier owner may not have passed on
 RATE_WINDOW_S = 2.0
 
