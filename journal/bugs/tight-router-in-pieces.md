@@ -1,0 +1,13 @@
+# A tight router in pieces dropped half its replies
+
+In 3 of 20 seeds of `test_unlisted_core_is_tight`, a core router of 10 a second dropped over half its replies for a whole round. Its three ingresses stayed apart.
+Each drained the bucket for the others, so no bucket explained one's misses, or only one of 20 a second did. A later fit also raised a limit of 10 back to 20.
+
+| attempt | seeds that fail |
+|---|---|
+| Misses never raise a limit | the same 3 of 20 |
+| That, and halve a limit that has not ended the drops | 1 of 20. One piece fell to 1.25 a second, while another went on without a limit |
+| A router that misses a third of its probes gets the commonest limit | 1 of 40 |
+| The first and the third together, which is kept | 0 of 40 |
+
+This has not run on `field` or `rough`, where it may give a limit to a router behind a per-packet balancer.
