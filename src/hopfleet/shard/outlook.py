@@ -33,6 +33,7 @@ FAIR = 0.1
 LIKELY = 0.25
 EVEN = 0.5
 SURE = 0.85
+UNEVEN_HOPS = 2  # by which another flow's way may be shorter
 SLIGHT = 0.04
 RECENT_PROBES = 8
 
@@ -58,6 +59,7 @@ class Outlook:
         self._refused: defaultdict[Address, int] = defaultdict(int)
         self._silent: defaultdict[Address, int] = defaultdict(int)
         # By prefix: a router that has refused it, and from which hop limit on.
+        self._refused_at: dict[int, tuple[Address, int]] = {}  # by prefix and vantage
         self._refusers: dict[int, tuple[Address, int]] = {}
         self._refusals: dict[tuple[int, int], tuple[Address, int]] = {}  # by vantage too
         self._expiries: set[tuple[Address, int, int]] = set()  # at tight routers: vantage and hop
@@ -145,6 +147,11 @@ class Outlook:
             is_tight = self._listed.get(refuser, self.usual).rate < self.usual.rate
             if is_tight or (is_known and surest < SURE):
                 precautions += ((refuser, -1.0),)
+        if refuser and (stop := self._refused_at.get(flow.prefix << 16 | flow.vantage)):
+            # The planner has another prefix's path in mind, and asks all its hops at once.
+            others = sum([c for a, c in footprint if a and not self._gauges.are_one(a, stop[0])])
+            if others >= SURE and request.hop_limit > stop[1] + UNEVEN_HOPS:
+                precautions += ((stop[0], -1.0),)
         tight, hop, is_seeking = self._tight, request.hop_limit, bool(flags & SEEKING)
         if tight and (end := tight.may_answer(flow, hop, _before(flow, hop), is_seeking)):
             flags |= BEYOND * tight.was_refused(flow.prefix)
@@ -214,6 +221,7 @@ class Outlook:
         if result.responder and not is_from_host(result) and flow.prefix != NO_PREFIX:
             is_forwarded = result.code == ADDRESS_UNREACHABLE  # so not if it expires there
             self._refusers[flow.prefix] = result.responder, distance(result) + is_forwarded
+            self._refused_at[flow.prefix << 16 | flow.vantage] = self._refusers[flow.prefix]
             if self._gauges.has_dear_refusers:
                 self._refusals[flow.prefix, flow.vantage] = self._refusers[flow.prefix]
             if budget := self._listed.get(result.responder):
