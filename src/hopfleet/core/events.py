@@ -1,0 +1,79 @@
+"""Changes of the network, as the monitor confirms them and the fleet keeps them."""
+
+from collections.abc import Sequence
+from enum import StrEnum
+from typing import Protocol, TypeAlias
+
+import msgspec
+
+Hops: TypeAlias = tuple[str | None, ...]  # who answered at hop 1, 2, ...; None where nobody did
+
+
+class Kind(StrEnum):
+    LINK_DOWN = "link_down"
+    LINK_UP = "link_up"
+    REROUTED = "rerouted"
+    UNREACHABLE = "unreachable"
+    REACHABLE = "reachable"
+    LATENCY = "latency"
+
+
+class Example(msgspec.Struct, frozen=True):
+    """One flow that shows the change."""
+
+    vantage: str
+    prefix: str
+    target: str
+    before: Hops
+    after: Hops
+    flow: int = 0
+
+
+class Event(msgspec.Struct, frozen=True, kw_only=True):
+    """Addresses and prefixes are RFC 5952 text, and times are Unix seconds."""
+
+    id: int = 0  # given when it is saved
+    kind: Kind
+    # An event is saved only if it gives its subject a new state, so a successor repeats none.
+    subject: str  # such as "link A B", for both its failure and its return
+    state: str  # such as "down"; empty once the subject is as it was, which closes the last event
+    last_normal: float
+    first_seen: float
+    confirmed: float
+    map: int = 0  # the version that it is a change from
+    # The place: a link, or where the paths part or end, and whose prefixes lie beyond.
+    near: str | None = None
+    far: str | None = None
+    asn: int | None = None
+    prefix: str | None = None  # if it is about that one alone
+    vantage: str | None = None  # the same
+    # How many it touches.
+    paths: int = 0
+    vantages: int = 0
+    prefixes: int = 0
+    example: Example | None = None
+    rtt_before_ms: float | None = None
+    rtt_after_ms: float | None = None
+    flapping: bool = False  # its further changes are held back until it has settled
+
+
+class Reading(msgspec.Struct, frozen=True):
+    """The latest trace of a watched pair."""
+
+    vantage: str
+    prefix: str
+    time: float
+    reached: bool  # it got as far as the map says
+    as_mapped: bool  # by the routers that the map has
+    hops: Hops
+    rtt_ms: float | None  # to the farthest responder
+
+
+class Sink(Protocol):
+    """Where a monitor's process hands in what it finds. Calls outlast failovers."""
+
+    async def open_events(self) -> list[Event]:
+        """The last event of every subject that is not as it was. A monitor starts from these."""
+
+    async def report(self, events: Sequence[Event], readings: Sequence[Reading] = ()) -> None:
+        """Return once a majority has the events, in this order. Repeats are harmless."""
