@@ -60,8 +60,11 @@ def main():
                 reached.setdefault(f"{share:.0%}", round(now))
 
     with tempfile.TemporaryDirectory() as scratch:
-        out, shard = Path(scratch) / "map", partial(Shard, make_plan=partial(CensusAlone, kinds))
-        run = simulate(network, job, out, seed=options.seed, progress=progress, make_shard=shard)
+        shard = partial(Shard, make_plan=partial(CensusAlone, kinds))
+        out = options.keep or Path(scratch) / "map"
+        run = simulate(
+            network, job, out, options.warm, seed=options.seed, progress=progress, make_shard=shard
+        )
         score = audit(network, out, run.counters, pairs=0)
     tallies, targets = run.counters.tallies, score.targets
     replies = tallies["requests"][tallies["router"] == behind.argmax()].sum()

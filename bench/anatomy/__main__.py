@@ -2,6 +2,7 @@
 
     PYTHONHASHSEED=0 python -m bench.anatomy small --seed 2 --profile field --out run.json
     PYTHONHASHSEED=0 python -m bench.anatomy origin
+    python -m bench.anatomy small --keep cold && python -m bench.anatomy small --warm cold
     python -m bench.anatomy --show run.json
 
 It exits 1 if a gate fails.
@@ -21,9 +22,10 @@ import numpy as np
 from bench.anatomy.recorder import Recorder, wrap
 from bench.anatomy.report import show, summarise
 from hopfleet.core.job import Budget, Settings, Targets
-from hopfleet.lab.emulator import SIZES
+from hopfleet.lab.emulator import SIZES, evolve
 from hopfleet.lab.emulator.profiles import Profile
 from hopfleet.lab.simulator import run as simulator
+from hopfleet.maps.manifest import read_manifest
 
 
 class Case(NamedTuple):
@@ -56,6 +58,9 @@ def arguments():
     parser.add_argument("--rate", type=int, default=100, help="every router's; 5000 shows chains")
     parser.add_argument("--cpu", type=float, default=np.inf, help="stop after so many CPU seconds")
     parser.add_argument("--out", type=Path, help="save the figures here, once a minute too")
+    parser.add_argument("--keep", type=Path, help="write the map here")
+    parser.add_argument("--warm", type=Path, help="follow this map, on a network that has evolved")
+    parser.add_argument("--no-asn", dest="asn", action="store_false")
     parser.add_argument("--show", type=Path, help="only print saved figures")
     return parser.parse_args()
 
@@ -67,7 +72,10 @@ def prepare(options):
     budget = Budget(options.rate, max(options.rate // 10, 1))
     changes += [f"rate={budget.rate}", f"burst={budget.burst}"]
     network = Profile.named(options.profile, SIZES[case.size], changes).network(seed)
-    job = network.job(settings=Settings(budget=budget, shards=case.shards, seed=seed))
+    for _ in range(read_manifest(options.warm).version if options.warm else 0):
+        network = evolve(network)
+    settings = Settings(budget=budget, shards=case.shards, seed=seed)
+    job = network.job(asn=options.asn, settings=settings)
     asns, sizes = np.unique(job.targets.asn, return_counts=True)
     own = job.targets.asn == asns[sizes.argmax()]
     if case.largest:
@@ -106,11 +114,12 @@ def main():
             save()
             saved_at = time.time()
 
-    if CASES[options.case].largest:
+    if CASES[options.case].largest and not options.keep:
         wrap(simulator, "build")(lambda *_: None)
     with tempfile.TemporaryDirectory() as scratch:
+        out = options.keep or Path(scratch) / "map"
         run = simulator.simulate(
-            network, job, Path(scratch) / "map", seed=options.seed, progress=progress
+            network, job, out, options.warm, seed=options.seed, progress=progress
         )
         if CASES[options.case].largest:
             return stop()

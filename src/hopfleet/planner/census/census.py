@@ -8,16 +8,16 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Findings
 from hopfleet.core.job import Job
 from hopfleet.core.tasks import Task
-from hopfleet.maps.reader import Map
 from hopfleet.planner import constants
 from hopfleet.planner.blocks import by_last_hop
 from hopfleet.planner.census.appeals import Appeals
 from hopfleet.planner.census.asker import Context
 from hopfleet.planner.census.block import Block
 from hopfleet.planner.census.descents import Descents
-from hopfleet.planner.census.inheritance import Inheritance, last_ends
+from hopfleet.planner.census.inheritance import Inheritance
 from hopfleet.planner.census.vantages import Vantages
 from hopfleet.planner.census.views import Views
+from hopfleet.planner.last_map import LastMap
 from hopfleet.planner.loss import Loss
 from hopfleet.planner.probing import Flows, Prober
 from hopfleet.topology.ends import End
@@ -41,7 +41,8 @@ class Census:
         self._context = Context(prober, job, flows, random, self.vantages, proofs_loss)
         self._descents = Descents(self._context)
         self.lossy_after = self._context.lossy_after
-        self._hint = last_ends(Map(previous), job) if previous else lambda _: None
+        self.last = LastMap(previous, job) if previous else None
+        self._hint = self.last.end if self.last else lambda _: None
         # By prefix, where a block has mixed origins: its rest, and who hears of revisions.
         self._regrouped: dict[int, Task[None]] = {}
         self._listeners: dict[int, Callable[[int, End], None]] = {}

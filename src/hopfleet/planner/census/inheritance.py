@@ -1,15 +1,8 @@
-"""What a census takes over: from its predecessor in this round, and from the last map."""
+"""What a census takes over from its predecessor in this round."""
 
 from collections import Counter
-from collections.abc import Callable
-
-import numpy as np
 
 from hopfleet.core.findings import Ending, Findings
-from hopfleet.core.job import Job
-from hopfleet.maps.arrays import NONE, inverse, packed
-from hopfleet.maps.index import NO_ENDING
-from hopfleet.maps.reader import Map
 from hopfleet.planner import constants
 from hopfleet.planner.census.repeat import repeats_in
 from hopfleet.topology.ends import End
@@ -57,24 +50,3 @@ def _may_be_refused(ends: dict[int, End]) -> set[int]:
         if end.ending in (Ending.UNREACHABLE, Ending.PACKET_TOO_BIG):
             del counts[end.last_hop]
     return {prefix for prefix, router in dark.items() if counts[router] < constants.USUAL_ENDS}
-
-
-def last_ends(last: Map, job: Job) -> Callable[[int], End | None]:
-    """Where each prefix's path ended in the last map, in this round's ids."""
-    old, targets = last.index.prefixes, job.targets
-    old_vantages, ids = last.ids_of(job)
-    vantages = inverse(old_vantages, len(last.vantages))
-    rows = np.flatnonzero(ids != NONE)
-    # A cancel leaves its unsettled dark ends without an ending.
-    endings = np.where(old.ending == NO_ENDING, np.uint8(Ending.DARK), old.ending)
-    rows = rows[(endings[ids[rows]] < Ending.NO_REPLY) & (old.last_hop[ids[rows]] != NONE)]
-    ids, addresses = ids[rows], packed(last.index.addresses.address)
-    ends = np.full((len(targets), len(End._fields)), NONE, np.int32)
-    columns = endings[ids], old.last_hop[ids], old.hop[ids], vantages[old.vantage[ids]]
-    ends[rows] = np.column_stack(columns)
-
-    def end_of(prefix: int) -> End | None:
-        ending, last_hop, hop, vantage = ends[prefix].tolist()
-        return None if vantage == NONE else End(Ending(ending), addresses[last_hop], hop, vantage)
-
-    return end_of

@@ -1,0 +1,49 @@
+"""The last map, in this round's ids. It says where to look, and is never evidence."""
+
+from pathlib import Path
+
+import numpy as np
+
+from hopfleet.core.addresses import Address
+from hopfleet.core.findings import Ending
+from hopfleet.core.job import Job
+from hopfleet.maps.arrays import NONE, inverse, packed
+from hopfleet.maps.index import NO_ENDING
+from hopfleet.maps.reader import Map
+from hopfleet.topology.ends import End
+
+
+class LastMap:
+    """A tree is named by the prefix that it was traced toward, which may since be gone. So trees
+    keep their old ids."""
+
+    def __init__(self, directory: Path, job: Job) -> None:
+        self.map = Map(directory)
+        self._old = self.map.index.prefixes
+        # The old ids by the new and the reverse, or NONE.
+        self.vantages, self.prefixes = (ids.astype(np.int32) for ids in self.map.ids_of(job))
+        self.new_vantages = inverse(self.vantages, len(self.map.vantages))
+        self.new_prefixes = inverse(self.prefixes, len(self._old.tree)).astype(np.int32)
+        self.addresses: list[Address] = packed(self.map.index.addresses.address)
+
+    def end(self, prefix: int) -> End | None:
+        """None too if the vantage that found it is gone."""
+        old, row = self._old, self.prefixes.item(prefix)
+        if row == NONE or (last_hop := old.last_hop.item(row)) == NONE:
+            return None
+        ending, vantage = old.ending.item(row), self.new_vantages.item(old.vantage.item(row))
+        if ending == NO_ENDING:  # a cancel leaves its unsettled dark ends so
+            ending = Ending.DARK
+        if vantage == NONE or ending >= Ending.NO_REPLY:
+            return None
+        return End(Ending(ending), self.addresses[last_hop], old.hop.item(row), vantage)
+
+    def tree(self, prefix: int) -> int:
+        """That it was a member of, or NONE."""
+        row = self.prefixes.item(prefix)
+        return NONE if row == NONE else int(self._old.tree[row])
+
+    def base(self, prefix: int) -> int:
+        """The tree of its routing class, or NONE."""
+        tree = self.tree(prefix)
+        return tree if tree == NONE or self._old.base[tree] == NONE else int(self._old.base[tree])
