@@ -36,6 +36,7 @@ class Flow:
     rank: int = 0  # the lowest goes first where probes queue
     results: dict[int, Result] = field(default_factory=dict)  # the latest, by hop limit
     drawn: int | None = None  # its number, if any other would do until its first probe
+    recalled: bool = False  # its next probe's footprint is the last map's, and not this round's
 
     @property
     def key(self) -> int:

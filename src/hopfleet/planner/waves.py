@@ -81,14 +81,16 @@ class Waves:
         stream: ArrayLike = 0,
         rank: ArrayLike = 0,
         wait_s: ArrayLike = 0.0,
+        recalled: ArrayLike = False,
     ) -> None:
         """Each argument is a column, or one value for all. `flow` is a `Flow.key`.
 
         `expected` and `chance` are the footprint, with a second axis if that names several
         routers. NONE stands for nobody. The step and `stream` are the probe's `like`.
+        `recalled` says that the footprint is the last map's.
         """
-        given = np.atleast_1d(row), vantage, prefix, flow, hop, stream, rank, wait_s
-        *columns, ranks, waits = (each.tolist() for each in np.broadcast_arrays(*given))
+        given = np.atleast_1d(row), vantage, prefix, flow, hop, stream, rank, wait_s, recalled
+        *columns, ranks, waits, recalls = (each.tolist() for each in np.broadcast_arrays(*given))
         footprints = self._footprints(len(ranks), expected, chance)
         probe, after, step = self._prober.probe, self._prober.tasks.after, self._step
         self.pending += len(ranks)
@@ -97,7 +99,7 @@ class Waves:
             if (own := flows.get(name)) is None:
                 own = flows[name] = self._flows.of_key(*name)
                 own.purpose = self._purpose
-            own.rank = ranks[n]
+            own.rank, own.recalled = ranks[n], recalls[n]
             result = probe(own, asked[4], footprints[n], (step, asked[5], self._name), waits[n])
             after(result, self._collect, asked, result)
 
