@@ -18,7 +18,7 @@ from hopfleet.lab.audit import audit
 from hopfleet.lab.audit.endings import Endings
 from hopfleet.lab.audit.paths import judge
 from hopfleet.lab.audit.score import Ratio
-from hopfleet.lab.emulator import Routers
+from hopfleet.lab.emulator import Routers, evolve
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.routers import TOKEN
 from hopfleet.lab.emulator.tables import Fate, Quirk
@@ -101,6 +101,16 @@ def test_a_perfect_map_passes_every_gate(perfect):
     assert result.targets.last_hops.part == len(NETWORK.prefixes)
     assert result.aliases.precision.share == 1
     assert "all passed" in result.render()
+
+
+def test_a_stale_map_scores_badly_on_the_pairs_that_changed(perfect):
+    later = evolve(replace(NETWORK, shape=NETWORK.shape.changed(["changed_routes=0.2"])))
+    paths = score(perfect, network=later, before=NETWORK).paths
+    assert paths.changed.share < 0.5 < paths.accuracy.share
+    assert paths.accuracy.whole - paths.accuracy.part == paths.changed.whole - paths.changed.part
+    fresh = score(perfect, before=later)
+    assert fresh.paths.changed == Ratio.of(paths.changed.whole, paths.changed.whole)
+    assert "changed pairs" in fresh.render()
 
 
 def test_missed_links_lower_recall(map_dir):

@@ -61,7 +61,7 @@ def simulate(
     shape = network.shape
     budget = Budget(shape.rate, shape.burst)
     settings = Settings(budget=budget, protocol=protocol, shards=shards, seed=seed)
-    previous, passed = None, True
+    previous, before, passed = None, None, True
     with tempfile.TemporaryDirectory(prefix="hopfleet-") as scratch:
         for round in range(1, rounds + 1):
             network = evolve(network) if previous else network
@@ -73,13 +73,14 @@ def simulate(
                 network.job(inventory=inventory, asn=asn, settings=settings),
                 (out or Path(scratch)) / str(round),
                 previous,
+                before=before,
                 seed=seed,
                 conditions=conditions,
                 limit_s=limit,
                 progress=_show_progress if sys.stderr.isatty() else None,
             )
             passed &= _report(run, as_json)
-            previous = run.map_dir
+            previous, before = run.map_dir, network
     raise typer.Exit(0 if passed else 1)
 
 

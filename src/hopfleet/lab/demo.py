@@ -71,7 +71,7 @@ def run_demo(scenario: Scenario, directory: Path, progress: Progress) -> Iterato
     hosts = math.ceil(max(agents / AGENTS_PER_HOST, prefixes / PREFIXES_PER_HOST))
     (api,) = free_addresses(1)
     for version in range(1, scenario.rounds + 1):
-        network = evolve(network) if maps else network
+        before, network = (network, evolve(network)) if maps else (None, network)
         network.save(network_dir := directory / f"network-{version}")
         run = _Run(scenario, directory, version, api)
         with Emulator(network_dir, hosts=hosts) as emulator:
@@ -87,6 +87,7 @@ def run_demo(scenario: Scenario, directory: Path, progress: Progress) -> Iterato
                 run.out,
                 counters,
                 previous,
+                before=before,
                 inventory=scenario.inventory,
                 round_s=round_s,
                 loads=[*run.loads.values()],

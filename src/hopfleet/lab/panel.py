@@ -86,6 +86,7 @@ _COLUMNS: dict[str, Callable[[Score], object]] = {
     "false": lambda s: s.links.false,
     "silent": lambda s: s.false_silent_hops,
     "paths": lambda s: _percent(s.paths.accuracy),
+    "changed": lambda s: _percent(s.paths.changed) if s.paths.changed.whole else "-",
     "branches": lambda s: _percent(s.paths.branch_recall),
     "held": lambda s: _percent(s.paths.traceroutes_held),
     "honest": lambda s: "/".join(map(_claimed, msgspec.structs.astuple(s.honesty))),

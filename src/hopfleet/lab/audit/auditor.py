@@ -13,7 +13,7 @@ from hopfleet.core.reports import RouterLoad
 from hopfleet.lab.audit.links import audit_links
 from hopfleet.lab.audit.load import audit_load
 from hopfleet.lab.audit.pacing import audit_pacing
-from hopfleet.lab.audit.paths import Pair, audit_paths
+from hopfleet.lab.audit.paths import Pair, audit_paths, changed_pairs
 from hopfleet.lab.audit.published import Published
 from hopfleet.lab.audit.score import Aliases, Claim, Examples, Honesty, Ratio, Score
 from hopfleet.lab.audit.targets import audit_targets
@@ -33,6 +33,7 @@ def audit(
     counters: Counters,
     previous: Path | None = None,
     *,
+    before: Network | None = None,
     inventory: bool = True,
     round_s: float | None = None,
     pairs: int = PAIRS,
@@ -40,6 +41,7 @@ def audit(
 ) -> Score:
     """`network` is as the round found it. `previous` and `inventory` say what the fleet knew.
 
+    `before` is the network of the previous map, which tells the pairs that have changed since.
     Without `round_s`, the round's time is taken from the manifest. `loads` are the keeper's.
     """
     reader, map_, examples = Map(map_dir), Published(map_dir, network), Examples()
@@ -66,7 +68,8 @@ def audit(
     load = audit_load(network, counters, listed, known, previous is None, examples)
     targets = audit_targets(map_, states, Method[reader.settings.protocol.upper()], examples)
     links = audit_links(map_, states, examples)
-    paths = audit_paths(map_, states, drawn, paths_of, examples)
+    changed = changed_pairs(Flows(before), states[0], drawn) if before else set()
+    paths = audit_paths(map_, states, drawn, changed, paths_of, examples)
     return Score(
         round_s=reader.manifest.finished - reader.manifest.started if round_s is None else round_s,
         floor_s=network.floor_s,

@@ -33,6 +33,7 @@ def audit_paths(
     map_: Published,
     states: Sequence[Flows],
     pairs: Sequence[Pair],
+    changed: Collection[Pair],
     paths_of: Callable[[Sequence[Pair]], Iterable[Route]],
     examples: Examples,
 ) -> Paths:
@@ -68,9 +69,11 @@ def audit_paths(
         held += any(_holds(state.network, pair, flow, route.hops) for state in states)
     for mistake, count in Counter(v.mistake for v in verdicts if v.mistake).most_common():
         examples.add("wrong paths by cause", f"{count:,}: {mistake}")
+    moved = [v for pair, v in zip(pairs, verdicts, strict=True) if pair in changed]
     return Paths(
-        accuracy=Ratio.of(sum(not v.mistake for v in verdicts), len(verdicts)),
-        engineered=Ratio.of(sum(not v.mistake for v in engineered), len(engineered)),
+        accuracy=_accuracy(verdicts),
+        engineered=_accuracy(engineered),
+        changed=_accuracy(moved),
         branch_recall=Ratio.of(
             sum(v.branches_listed for v in verdicts), sum(v.branches for v in verdicts)
         ),
@@ -79,6 +82,19 @@ def audit_paths(
         false_silent=sum(false_silent.values()),
         misplaced_silent=sum(v.misplaced_silent for v in verdicts),
     )
+
+
+def changed_pairs(before: Flows, after: Flows, pairs: Iterable[Pair]) -> set[Pair]:
+    """Those at some hop of which a perfect tracer would now see other addresses."""
+
+    def seen(state: Flows, vantage: int, prefix: int) -> list[set[int | None]]:
+        return [{step.interface for step in layer} for layer in state.layers(vantage, prefix)]
+
+    return {pair for pair in pairs if seen(before, *pair) != seen(after, *pair)}
+
+
+def _accuracy(verdicts: Sequence[Verdict]) -> Ratio:
+    return Ratio.of(sum(not verdict.mistake for verdict in verdicts), len(verdicts))
 
 
 def _example(route: Route, verdict: Verdict) -> str:

@@ -88,6 +88,7 @@ class Paths(msgspec.Struct):
     unknown: int  # wrong paths that admit it: all but their unknown hops are right
     false_silent: int
     misplaced_silent: int  # in paths that were inferred wrongly; they count against accuracy
+    changed: Ratio = Ratio.of(0, 0)  # accuracy among the pairs that changed since the last round
 
 
 class Aliases(msgspec.Struct):
@@ -195,6 +196,7 @@ class Score(msgspec.Struct):
             "  in wrong paths, apart": f"{paths.misplaced_silent:,}",
             "path accuracy": paths.accuracy,
             "  engineered prefixes": paths.engineered,
+            **({"  changed pairs": paths.changed} if paths.changed.whole else {}),
             "  the map's accuracy": self.honesty.path_accuracy,
             "branch recall": paths.branch_recall,
             "traceroutes held": paths.traceroutes_held,

@@ -47,11 +47,13 @@ class Run:
     batches: list[Findings]
     shards: list[Shard]  # the last holders
     keeper: Keeper
+    before: Network | None = None  # that the previous map was made on
 
     @cached_property
     def score(self) -> Score:
         evidence = self.network, self.map_dir, self.counters, self.previous_map
-        return audit(*evidence, inventory=bool(self.job.inventory), loads=self.keeper.identities(0))
+        inventory, loads = bool(self.job.inventory), self.keeper.identities(0)
+        return audit(*evidence, before=self.before, inventory=inventory, loads=loads)
 
     def failures(self) -> list[str]:
         """The audit's, and those that only the simulator can see."""
@@ -69,6 +71,7 @@ def simulate(
     out_dir: Path,
     previous_map: Path | None = None,
     *,
+    before: Network | None = None,
     seed: int = 0,
     conditions: Conditions = QUIET,
     limit_s: float = ROUND_LIMIT_S,
@@ -79,6 +82,7 @@ def simulate(
 ) -> Run:
     """Run a round and write its map to the empty or absent `out_dir`. Computing takes no time.
 
+    With `before`, the previous map's network, the score has changed-pair accuracy.
     `make_shard` and `make_keeper` get the arguments of the classes that they stand in for.
     """
     began, cpu_before = time.time(), time.process_time()
@@ -112,6 +116,7 @@ def simulate(
         batches=batches,
         shards=[post.holder.shard for post in fleet.shards],
         keeper=fleet.keeper.holder.keeper,
+        before=before,
     )
 
 
