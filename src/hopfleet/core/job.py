@@ -57,6 +57,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     share: float = 0.5  # of each budget, the most that the fleet may use
     protocol: Literal["udp", "icmp", "tcp"] = "udp"
     packet_too_big: bool = True  # alias probing may lower routers' path MTU toward the vantages
+    monitor: bool = False  # the last map's links are asked again all the time, for events
     shards: int = 1
     seed: int = 0
     started: float = 0.0  # Unix time at which the round began

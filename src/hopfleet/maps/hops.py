@@ -32,6 +32,13 @@ def flow_hashes(hops: pa.Table) -> Array:
     return hashes
 
 
+def flow_keys(hops: pa.Table) -> Array:
+    """As in `Replies.flow_key`."""
+    hosts = octets(to_numpy(hops["target"])).view(">u2")[:, -1]
+    keys: Array = hosts.astype(np.uint32) << 16 | to_numpy(hops["flow"])
+    return keys
+
+
 def results_in(hops: pa.Table) -> list[Result]:
     rows = zip(*(hops[name].to_pylist() for name in _RESULT), strict=True)
     return msgspec.convert(list(rows), list[Result])

@@ -191,6 +191,8 @@ class Replies:
     rtt_ms: Array
     # Equal for a vantage's probes that must take one path. Empty in a map that does not say.
     flow: Array = field(default_factory=lambda: np.zeros(0, np.uint32))
+    # The last 16 bits of the target, and the flow's number, to send it again. May be empty too.
+    flow_key: Array = field(default_factory=lambda: np.zeros(0, np.uint32))
 
     def vantage(self, rows: Array) -> Array:
         return vantage_of(self.key[rows])

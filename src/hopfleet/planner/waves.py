@@ -59,7 +59,7 @@ class Waves:
     """
 
     def __init__(
-        self, prober: Prober, flows: Flows, step: str, purpose: Purpose = Purpose.MAP
+        self, prober: Prober, flows: Flows, step: str, purpose: Purpose | None = Purpose.MAP
     ) -> None:
         self.pending = 0  # probes whose results have not been taken
         self._prober, self._flows, self._step, self._purpose = prober, flows, step, purpose

@@ -26,7 +26,7 @@ from hopfleet.maps.arrays import (
 )
 from hopfleet.maps.building.compact import AddressBook
 from hopfleet.maps.building.selection import ROWS_PER_PART, Selection
-from hopfleet.maps.hops import HOPS, flow_hashes, outdated_ids
+from hopfleet.maps.hops import HOPS, flow_hashes, flow_keys, outdated_ids
 from hopfleet.maps.labels import Labels, words
 from hopfleet.maps.sightings import AS_TARGET, NO_HOP, Answers, Habits, Sightings, merge, sight
 from hopfleet.maps.spelling import address_column
@@ -307,7 +307,11 @@ def _write_part(
         hosts=responder[routed & refused & ~is_alias],
         errors=responder[error],
         replies=ix.Replies(
-            key[mapped], responder[mapped], rtt_ms[mapped], (flows[mapped] >> 32).astype(np.uint32)
+            key[mapped],
+            responder[mapped],
+            rtt_ms[mapped],
+            (flows[mapped] >> 32).astype(np.uint32),
+            flow_keys(table)[mapped],
         ),
         expired=heard.expired[mapped],
         misses=_misses(key[mapping], heard.flow[mapping], answered[mapping]),
