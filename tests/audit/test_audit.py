@@ -4,6 +4,8 @@ import json
 import shutil
 from dataclasses import replace
 from itertools import count
+from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 import pyarrow as pa
@@ -16,12 +18,13 @@ from hopfleet.core.findings import Ending
 from hopfleet.core.probes import Method
 from hopfleet.lab.audit import audit
 from hopfleet.lab.audit.endings import Endings
-from hopfleet.lab.audit.paths import judge
-from hopfleet.lab.audit.score import Ratio
+from hopfleet.lab.audit.history import History
+from hopfleet.lab.audit.paths import audit_paths, judge
+from hopfleet.lab.audit.score import Examples, Ratio
 from hopfleet.lab.emulator import Routers, evolve
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.routers import TOKEN
-from hopfleet.lab.emulator.tables import Fate, Quirk
+from hopfleet.lab.emulator.tables import Fate, Quirk, Source
 from hopfleet.lab.emulator.truth import Flows
 from hopfleet.maps.answers import Hop
 from tests.support.lab import tiny
@@ -111,6 +114,32 @@ def test_a_stale_map_scores_badly_on_the_pairs_that_changed(perfect):
     fresh = score(perfect, before=later)
     assert fresh.paths.changed == Ratio.of(paths.changed.whole, paths.changed.whole)
     assert "changed pairs" in fresh.render()
+
+
+@pytest.mark.parametrize(
+    ("chain", "at_s", "mistake"),
+    [
+        ("a b", 70, None),
+        ("p q", 70, None),
+        ("a b", 50, "held too briefly"),
+        ("a q", 70, "mixes states"),
+    ],
+)
+def test_under_churn_a_path_must_have_held_as_a_whole_for_a_minute(chain, at_s, mistake):
+    drawing = Drawing(1, churn_routes=1).sites("core a b edge", targets=1)
+    network = drawing.reroute("core a b edge", "core p q edge", at_s).network()
+    network.routers["source"] = Source.LOOPBACK
+    routers, examples = Routers(network), Examples()
+    for sent_s in 0, 200:
+        routers.probe(0, Method.UDP, network.target(0), 1, 1, 1, sent_s)
+    way = drawing.routers(f"gw0 up0 core {chain} edge")
+    hops = [Hop(n, [text(network.addresses_of(k)[0])], "measured") for n, k in enumerate(way, 1)]
+    route, map_ = SimpleNamespace(vantage=0, prefix=0, hops=hops), Mock(network=network)
+    map_.rows.return_value = []
+    history = History(network, routers.counters())
+    paths = audit_paths(map_, history, [(0, 0)], (), lambda pairs: [route] * len(pairs), examples)
+    assert examples.get("wrong paths by cause") == (mistake and [f"1: {mistake}"])
+    assert paths.mixed == (mistake == "mixes states")
 
 
 def test_missed_links_lower_recall(map_dir):

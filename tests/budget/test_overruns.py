@@ -139,7 +139,7 @@ def test_a_route_change_overruns_only_by_the_probes_under_way(play, at_s):
 
 def test_the_audit_counts_only_the_second_after_a_route_change_apart(play):
     run = play(with_a_detour(at_s=2), limit_s=3)
-    [changed_s], tallies = run.counters.failed_at_s, run.counters.tallies
+    [changed_s], tallies = run.counters.changed_at_s, run.counters.tallies
     for from_s, to_s, is_apart in (0.1, 0.9, True), (0.1, 1.1, False), (-0.1, 0.5, False):
         tallies[0]["drops"] = 5
         tallies[0]["first_overrun_s"] = changed_s + from_s

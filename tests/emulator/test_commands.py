@@ -58,7 +58,12 @@ def test_generate_emulate_and_stop(tmp_path):
     with started(*HOPFLEET, "emulate", tmp_path, "--processes", "2") as emulator:
         for _ in range(2):
             assert "is down" in run(*HOPFLEET, "network", "fail-link", tmp_path).stdout
+        prefix = Network.load(tmp_path).prefix_text(0)
+        assert not run(*HOPFLEET, "network", "change", tmp_path, "unreachable", prefix).returncode
+        assert "no link" in run(*HOPFLEET, "network", "change", tmp_path, "link_up", prefix).stderr
     assert emulator.returncode == 0
+    log = run(*HOPFLEET, "network", "log", tmp_path, "--json").stdout.splitlines()
+    assert [json.loads(line)["kind"] for line in log] == ["link_down", "link_down", "unreachable"]
     assert len(set(latest_counters(tmp_path).failed_links)) == 2
 
     job = load_job(*(tmp_path / f"{name}.csv" for name in ("targets", "vantages", "routers")))

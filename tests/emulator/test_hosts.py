@@ -11,6 +11,7 @@ import pytest
 
 from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.probes import Method, Probe
+from hopfleet.lab.emulator import Change, Kind, Transient
 from hopfleet.lab.emulator.buckets import MAX_LAG_S
 from hopfleet.lab.emulator.cluster import Emulator
 from hopfleet.lab.emulator.host import CLOCK_WINDOW_S, ClockOffset
@@ -116,6 +117,16 @@ def test_a_link_fails_on_every_host(emulator):
     assert emulator.counters().failed_links == (link,)
     with pytest.raises(InputError, match="not a redundant link"):
         emulator.fail_link(10**6)
+
+
+def test_a_link_returns_on_every_host_once_its_transient_has_ended(emulator):
+    (link,) = NETWORK.busiest_links(1)
+    emulator.fail_link(link)
+    began_s = time.time()
+    entry = emulator.change(Change(Kind.LINK_UP, link, 0, Transient.LOOP, 0.2))
+    assert began_s <= entry.at_s <= time.time()
+    counters = eventually(emulator, lambda c: len(c.changed_at_s) == 3 * len(emulator.gateways))
+    assert not counters.failed_links and max(counters.changed_at_s) >= entry.settled_s
 
 
 def test_a_dead_host_is_an_error(emulator):

@@ -3,7 +3,7 @@
 import signal
 import threading
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
@@ -90,6 +90,28 @@ def fail_link(
             raise InputError("the core has no redundant link left")
     hosts.fail_link(link)
     print(f"Link {link} is down.")
+
+
+@network_app.command()
+def change(
+    directory: Directory,
+    kind: Literal["link_down", "link_up", "rerouted", "unreachable", "reachable"],
+    subject: Annotated[str, typer.Argument(help="A link's number, or else a target prefix.")],
+) -> None:
+    """Change a link, or a prefix's class or origin, in the running emulator."""
+    from hopfleet.lab import emulator
+    from hopfleet.lab.emulator.service import change_of, running_hosts
+
+    asked = change_of(emulator.Network.load(directory), emulator.Kind(kind), subject)
+    print(running_hosts(directory).change(asked))
+
+
+@network_app.command()
+def log(directory: Directory, as_json: AsJson = False) -> None:
+    """List the changes that the network has undergone, with their Unix times."""
+    from hopfleet.lab.emulator.service import latest_counters
+
+    show(latest_counters(directory).changes, as_json, lambda change: [str(change)])
 
 
 @network_app.command()

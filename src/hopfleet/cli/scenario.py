@@ -16,7 +16,7 @@ Changes = Annotated[
     list[str] | None,
     typer.Option("--set", metavar="NAME=VALUE", help="Change a network parameter."),
 ]
-ProfileName = Literal["plain", "crowded", "operators", "narrow", "field", "rough"]
+ProfileName = Literal["plain", "crowded", "operators", "narrow", "field", "churn", "rough"]
 Kind = Annotated[ProfileName, typer.Option("--profile", help="The kind of network.")]
 Rough = Annotated[bool, typer.Option(help="Add the troubles of the profile `rough`.")]
 Saved = Annotated[

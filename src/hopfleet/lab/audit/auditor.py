@@ -2,7 +2,6 @@
 
 from collections import Counter
 from collections.abc import Hashable, Iterable, Sequence
-from itertools import accumulate
 from pathlib import Path
 
 import numpy as np
@@ -10,6 +9,7 @@ import numpy as np
 from hopfleet.core.errors import InputError
 from hopfleet.core.probes import Method
 from hopfleet.core.reports import RouterLoad
+from hopfleet.lab.audit.history import History
 from hopfleet.lab.audit.links import audit_links
 from hopfleet.lab.audit.load import audit_load
 from hopfleet.lab.audit.pacing import audit_pacing
@@ -47,8 +47,7 @@ def audit(
     reader, map_, examples = Map(map_dir), Published(map_dir, network), Examples()
     if not reader.vantage_ids.keys() <= map_.vantages.keys():
         raise InputError(f"{map_dir} was not made on this network: its vantages differ")
-    stages = accumulate(counters.failed_links, Network.without_link, initial=network)
-    states = [Flows(stage) for stage in stages]
+    history = History(network, counters)
 
     listed = network.routers["inventory"] & inventory
     known = listed.copy()
@@ -66,10 +65,10 @@ def audit(
     vantages = rng.choice([map_.vantages[each.name] for each in reader.vantages], pairs).tolist()
     drawn = list(zip(vantages, rng.integers(0, len(network.prefixes), pairs).tolist(), strict=True))
     load = audit_load(network, counters, listed, known, previous is None, examples)
-    targets = audit_targets(map_, states, Method[reader.settings.protocol.upper()], examples)
-    links = audit_links(map_, states, examples)
-    changed = changed_pairs(Flows(before), states[0], drawn) if before else set()
-    paths = audit_paths(map_, states, drawn, changed, paths_of, examples)
+    targets = audit_targets(map_, history, Method[reader.settings.protocol.upper()], examples)
+    links = audit_links(map_, history, examples)
+    changed = changed_pairs(Flows(before), history.first, drawn) if before else set()
+    paths = audit_paths(map_, history, drawn, changed, paths_of, examples)
     return Score(
         round_s=reader.manifest.finished - reader.manifest.started if round_s is None else round_s,
         floor_s=network.floor_s,
@@ -85,6 +84,7 @@ def audit(
             _claim(map_, "path_accuracy", paths.accuracy),
         ),
         examples=dict(examples),
+        churn=network.shape.has_churn,
     )
 
 

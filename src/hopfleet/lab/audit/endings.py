@@ -23,8 +23,10 @@ class Endings:
 
     def __init__(self, state: Flows, method: Method) -> None:
         network = state.network
-        calm = network.shape.changed(["loss=0", "blackout_s=0"])
-        self._routers = Routers(replace(network, shape=calm, failures=network.failures[:0]))
+        calm = network.shape.changed(["loss=0", "blackout_s=0", "churn_routes=0", "churn_links=0"])
+        self._routers = Routers(
+            replace(network, shape=calm, failures=network.failures[:0], plan=())
+        )
         self._state, self._method = state, method
         self._useless = (network.routers["quirks"] & Quirk.USELESS_QUOTE).tolist()
 

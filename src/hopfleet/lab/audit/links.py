@@ -1,16 +1,15 @@
 """Link recall, false links and false gaps."""
 
 from collections import defaultdict
-from collections.abc import Sequence
-from functools import reduce
 
 import numpy as np
 
+from hopfleet.lab.audit.history import History
 from hopfleet.lab.audit.published import Published
 from hopfleet.lab.audit.score import MAX_EXAMPLES, Examples, Links, Ratio
 from hopfleet.lab.emulator.network import Network
 from hopfleet.lab.emulator.tables import Hashed, Source, Table, Tier
-from hopfleet.lab.emulator.truth import Flows, link_keys, visible_links
+from hopfleet.lab.emulator.truth import link_keys
 
 # A few traces in which each of the given pairs of addresses answered one after the other.
 _WITNESSES = """
@@ -25,10 +24,10 @@ _WITNESSES = """
 """
 
 
-def audit_links(map_: Published, states: Sequence[Flows], examples: Examples) -> Links:
+def audit_links(map_: Published, history: History, examples: Examples) -> Links:
     """Only a link that was visible at both the start and the end of the round can be missed."""
-    network = states[0].network
-    joined = _adjacency(network)
+    network = map_.network
+    joined = _adjacency(network.edges[history.ever_up()])
 
     def is_real(near: str, far: str, gap: int) -> bool:
         reached = {after for router in map_.senders(near) for after in joined[router]}
@@ -47,12 +46,12 @@ def audit_links(map_: Published, states: Sequence[Flows], examples: Examples) ->
     doubtful = list(map_.rows(query)) if map_.has_doubts else []
     real_doubts = [link[:2] for link in doubtful if link[2] == 0 and is_real(*link)]
     held = [link[:2] for link in links if link[2] == 0 and link not in false]
-    held += _behind_per_packet(map_, states, real_doubts)
+    held += _behind_per_packet(map_, history, real_doubts)
     answered = {address for (address,) in map_.rows("SELECT DISTINCT responder FROM hops")}
     ends = [(map_.router(near), map_.interface(far)) for near, far in held if far in answered]
     found = link_keys(*np.array([end for end in ends if min(end) >= 0], np.int64).reshape(-1, 2).T)
 
-    visible = reduce(np.intersect1d, (visible_links(s.network) for s in {states[0], states[-1]}))
+    visible = history.lasting_links()
     by_address = _recall(visible, found)
     if network.real_graphs:
         visible, found = _pool_egresses(network, visible), _pool_egresses(network, found)
@@ -79,16 +78,15 @@ def _pool_egresses(network: Network, links: Table) -> Table:
     return np.unique(link_keys(links >> 32, pooled))
 
 
-def _adjacency(network: Network) -> dict[int, set[int]]:
+def _adjacency(edges: Table) -> dict[int, set[int]]:
     joined = defaultdict(set)
-    edges = network.edges[network.edges["up"] & (network.edges["near"] >= 0)]
-    for near, far in edges[["near", "far"]].tolist():
+    for near, far in edges[["near", "far"]][edges["near"] >= 0].tolist():
         joined[near].add(far)
     return joined
 
 
 def _behind_per_packet(
-    map_: Published, states: Sequence[Flows], pairs: list[tuple[str, str]]
+    map_: Published, history: History, pairs: list[tuple[str, str]]
 ) -> set[tuple[str, str]]:
     """Those that were seen in a trace which had passed a per-packet balancer."""
     behind: set[tuple[str, str]] = set()
@@ -98,7 +96,7 @@ def _behind_per_packet(
             continue
         if any(
             state.balanced(state.layers(map_.vantages[vantage], prefix)[:hop], Hashed.PACKET)
-            for state in states
+            for state in history.states(map_.vantages[vantage], prefix)
         ):
             behind.add((near, far))
     return behind

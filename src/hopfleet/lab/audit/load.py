@@ -29,11 +29,8 @@ def audit_load(
     tight = tighter[asked]
     excused = (tallies["drops"] - tallies["later_drops"]) * (tight & first_round)
     overruns = tallies[(tallies["peak"] > rate[asked]) | (tallies["drops"] > excused)]
-    changes_s = np.array(counters.failed_at_s)[:, None]
-    is_at_change = (overruns["first_overrun_s"] >= changes_s) & (
-        overruns["last_overrun_s"] <= changes_s + CHANGE_S
-    )
-    diverted, overruns = overruns[is_at_change.any(axis=0)], overruns[~is_at_change.any(axis=0)]
+    is_at_change = _at_changes(overruns, counters)
+    diverted, overruns = overruns[is_at_change], overruns[~is_at_change]
     start_s = tallies["first_request_s"].min(initial=np.inf)
     for router, requests, drops, peak, first_s, from_s, to_s, _ in overruns.tolist():
         examples.add(
@@ -66,4 +63,16 @@ def audit_load(
         void=counters.void,
         lag_s=counters.lag_s,
         overflows=counters.overflows,
+        changes=len(counters.changes),
     )
+
+
+def _at_changes(overruns: Table, counters: Counters) -> Table:
+    """By tally: whether its router was overrun only right after changes."""
+    changes_s, times = np.array([-np.inf, *sorted(counters.changed_at_s)]), counters.overrun_times
+
+    def is_soon(at_s: Table) -> Table:
+        return np.asarray(at_s <= changes_s[changes_s.searchsorted(at_s, "right") - 1] + CHANGE_S)
+
+    has_others = np.isin(overruns["router"], times["router"][~is_soon(times["at_s"])])
+    return is_soon(overruns["first_overrun_s"]) & is_soon(overruns["last_overrun_s"]) & ~has_others

@@ -6,6 +6,7 @@ from random import Random
 from typing import NamedTuple, TypeAlias
 
 from hopfleet.core.addresses import Address, parse, text
+from hopfleet.lab.audit.history import History
 from hopfleet.lab.audit.published import Published
 from hopfleet.lab.audit.score import Examples, Paths, Ratio
 from hopfleet.lab.emulator.network import Network
@@ -16,7 +17,8 @@ from hopfleet.packets.wire import UDP
 
 Pair: TypeAlias = tuple[int, int]  # a vantage and a prefix
 
-UNKNOWN = "unknown hop"  # the one mistake that says nothing false
+UNKNOWN, BRIEF = "unknown hop", "held too briefly"  # the mistakes that say nothing false
+MIXED = "mixes states"
 _UNANSWERED = "SELECT DISTINCT vantage, target, hop_limit FROM hops WHERE responder IS NULL"
 
 
@@ -31,21 +33,24 @@ class Verdict(NamedTuple):
 
 def audit_paths(
     map_: Published,
-    states: Sequence[Flows],
+    history: History,
     pairs: Sequence[Pair],
     changed: Collection[Pair],
     paths_of: Callable[[Sequence[Pair]], Iterable[Route]],
     examples: Examples,
 ) -> Paths:
-    """A path is right if it was so in any of the round's `states`."""
-    network, random = states[0].network, Random(0)
+    """A path is right if it was so, as a whole, in some state of the network."""
+    network, random = map_.network, Random(0)
     unanswered = _unanswered(map_)
     false_silent: dict[Pair, int] = {}
 
     def examine(pair: Pair, route: Route) -> Verdict:
-        verdict = _best(
-            judge(state, *pair, route.hops, unanswered.get(pair, ())) for state in states
-        )
+        silences, spells = unanswered.get(pair, ()), history.spells(*pair)
+        judged = ((judge(state, *pair, route.hops, silences), for_s) for state, for_s in spells)
+        verdict = _best(judged, history.needed_s)
+        if verdict.mistake and _is_mixed(history, pair, route.hops):
+            verdict = verdict._replace(mistake=MIXED)
+            examples.add("paths that mix states", _example(route, verdict))
         if verdict.false_silent and pair not in false_silent:
             false_silent[pair] = verdict.false_silent
             examples.add("false silent hops in paths", _example(route, verdict))
@@ -66,7 +71,9 @@ def audit_paths(
         if verdict.misplaced_silent:
             examples.add("untrue silences in wrong paths", _example(route, verdict))
         flow = random.getrandbits(20), random.getrandbits(32)
-        held += any(_holds(state.network, pair, flow, route.hops) for state in states)
+        held += any(
+            _holds(state.network, pair, flow, route.hops) for state in history.states(*pair)
+        )
     for mistake, count in Counter(v.mistake for v in verdicts if v.mistake).most_common():
         examples.add("wrong paths by cause", f"{count:,}: {mistake}")
     moved = [v for pair, v in zip(pairs, verdicts, strict=True) if pair in changed]
@@ -79,6 +86,7 @@ def audit_paths(
         ),
         traceroutes_held=Ratio.of(held, len(verdicts)),
         unknown=sum(v.mistake == UNKNOWN for v in verdicts),
+        mixed=sum(v.mistake == MIXED for v in verdicts),
         false_silent=sum(false_silent.values()),
         misplaced_silent=sum(v.misplaced_silent for v in verdicts),
     )
@@ -101,13 +109,30 @@ def _example(route: Route, verdict: Verdict) -> str:
     return f"{route.vantage} to {route.prefix}: {verdict.mistake}: {verdict.detail}"
 
 
-def _best(verdicts: Iterable[Verdict]) -> Verdict:
-    wrong = []
-    for verdict in verdicts:
+def _best(verdicts: Iterable[tuple[Verdict, float]], needed_s: float) -> Verdict:
+    wrong, held_s = [], 0.0
+    for verdict, lasted_s in verdicts:
         if not verdict.mistake:
-            return verdict
+            if (held_s := held_s + lasted_s) >= needed_s:
+                return verdict
+            verdict = verdict._replace(mistake=BRIEF, detail=f"for {held_s:.0f} s")
         wrong.append(verdict)
-    return min(wrong, key=lambda v: (v.false_silent, v.mistake != UNKNOWN, -v.branches_listed))
+    return min(
+        wrong, key=lambda v: (v.false_silent, v.mistake not in (BRIEF, UNKNOWN), -v.branches_listed)
+    )
+
+
+def _is_mixed(history: History, pair: Pair, hops: Sequence[Hop]) -> bool:
+    """Whether no one state had all those of a path's addresses that any had."""
+    network = history.first.network
+    listed, target = set().union(*_listed(network, pair[1], hops)), network.target(pair[1])
+    shown = [
+        listed.intersection(
+            a for layer in state.layers(*pair) for a in state.sources(layer, target)
+        )
+        for state in history.states(*pair)
+    ]
+    return set().union(*shown) not in shown
 
 
 def _unanswered(map_: Published) -> dict[Pair, set[int]]:

@@ -39,6 +39,7 @@ class Load(msgspec.Struct):
     void: bool
     lag_s: float
     overflows: int
+    changes: int = 0  # that the network underwent
 
 
 class Pacing(msgspec.Struct):
@@ -88,6 +89,7 @@ class Paths(msgspec.Struct):
     unknown: int  # wrong paths that admit it: all but their unknown hops are right
     false_silent: int
     misplaced_silent: int  # in paths that were inferred wrongly; they count against accuracy
+    mixed: int = 0  # wrong paths with addresses from both before and after a change
     changed: Ratio = Ratio.of(0, 0)  # accuracy among the pairs that changed since the last round
 
 
@@ -135,6 +137,7 @@ class Score(msgspec.Struct):
     aliases: Aliases
     honesty: Honesty
     examples: dict[str, list[str]]
+    churn: bool = False
 
     @property
     def false_silent_hops(self) -> int:
@@ -155,6 +158,7 @@ class Score(msgspec.Struct):
             "false links": self.links.false == 0,
             "false silent hops": self.false_silent_hops == 0,
             "path accuracy": self.paths.accuracy.share >= least_accuracy,
+            "paths that mix states": not (self.churn and self.paths.mixed),
             "false aliases": self.aliases.precision.share == 1,
         }
         return [gate for gate, passed in gates.items() if not passed]
@@ -165,6 +169,7 @@ class Score(msgspec.Struct):
         rows = {
             "round time": f"{self.round_s:,.1f} s, {floors:,.1f} times the floor",
             "probes": f"{load.probes:,}",
+            **({"changes in mid-round": f"{load.changes:,}"} if load.changes else {}),
             "hottest router": f"{load.hottest_requests:,} requests",
             "hot load": f"{load.hot_load:,} requests",
             "hottest core router": f"{pacing.core_replies:,} replies",
@@ -197,6 +202,7 @@ class Score(msgspec.Struct):
             "path accuracy": paths.accuracy,
             "  engineered prefixes": paths.engineered,
             **({"  changed pairs": paths.changed} if paths.changed.whole else {}),
+            **({"  mixing states": f"{paths.mixed:,}"} if load.changes else {}),
             "  the map's accuracy": self.honesty.path_accuracy,
             "branch recall": paths.branch_recall,
             "traceroutes held": paths.traceroutes_held,

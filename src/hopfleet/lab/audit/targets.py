@@ -1,12 +1,12 @@
 """Whether every target is accounted for, and its last hop measured rightly."""
 
 from collections import defaultdict
-from collections.abc import Sequence
 
 import numpy as np
 
 from hopfleet.core.probes import Method
 from hopfleet.lab.audit.endings import Endings
+from hopfleet.lab.audit.history import History
 from hopfleet.lab.audit.published import Published
 from hopfleet.lab.audit.score import Examples, Ratio, Targets
 from hopfleet.lab.emulator.tables import Fate
@@ -22,9 +22,7 @@ _ENDS = """
 """
 
 
-def audit_targets(
-    map_: Published, states: Sequence[Flows], method: Method, examples: Examples
-) -> Targets:
+def audit_targets(map_: Published, history: History, method: Method, examples: Examples) -> Targets:
     network = map_.network
     count = len(network.prefixes)
     rows, explained = [0] * count, [False] * count
@@ -58,7 +56,8 @@ def audit_targets(
         if not measured[prefix]:
             why = "it answered no probe toward this prefix"
         elif map_.router(last_hop) == true_last[prefix] or any(
-            _ends_at(map_, state, map_.vantages[vantage], prefix, last_hop) for state in states
+            _ends_at(map_, state, map_.vantages[vantage], prefix, last_hop)
+            for state in history.states(map_.vantages[vantage], prefix)
         ):
             right.add(prefix)
             continue
@@ -69,7 +68,7 @@ def audit_targets(
         false += 1
         claim = f"{last_hop} (router {map_.router(last_hop)}) from {vantage}"
         examples.add("wrong last hops", f"{network.prefix_text(prefix)}: {claim}, but {why}")
-    wrong_ends = _wrong_ends(map_, [Endings(state, method) for state in states], examples)
+    wrong_ends = _wrong_ends(map_, history, method, examples)
     shares = Ratio.of(accounted.sum(), count), Ratio.of(len(right), count)
     return Targets(*shares, false, wrong_ends, _by_basis(map_, right))
 
@@ -83,20 +82,27 @@ def _by_basis(map_: Published, right: set[int]) -> dict[str, Ratio]:
     return {basis: Ratio.of(sum(each), len(each)) for basis, each in sorted(graded.items())}
 
 
-def _wrong_ends(map_: Published, states: Sequence[Endings], examples: Examples) -> int:
+def _wrong_ends(map_: Published, history: History, method: Method, examples: Examples) -> int:
     """The traced targets whose `ending`, or whose last hop's distance, was never so."""
     kinds = map_.network.prefixes[["route", "router"]].tolist()  # prefixes that are routed alike
     distances: dict[tuple[object, ...], set[int]] = {}
-    wrong = 0
+    truths = {state: Endings(state, method) for state in {history.first, history.later}}
+    first, wrong = truths[history.first], 0
     for name, vantage_name, last_hop, hop, ending in map_.rows(_ENDS):
         prefix, vantage = map_.exact_prefix(name), map_.vantages.get(vantage_name)
         if prefix < 0 or vantage is None:
             continue
+        routers = map_.senders(last_hop)
         if (key := (vantage, kinds[prefix], last_hop)) not in distances:
-            routers = map_.senders(last_hop)
-            distances[key] = set().union(*(s.distances(vantage, prefix, routers) for s in states))
-        if hop not in distances[key] or not any(s.may_end(vantage, prefix, ending) for s in states):
-            endings = {state.ending(vantage, prefix) for state in states}
+            distances[key] = first.distances(vantage, prefix, routers)
+        if hop not in distances[key]:
+            for state in history.states(vantage, prefix):
+                distances[key] |= truths[state].distances(vantage, prefix, routers)
+        states = history.states(vantage, prefix)
+        if hop not in distances[key] or not any(
+            truths[state].may_end(vantage, prefix, ending) for state in states
+        ):
+            endings = {truths[s].ending(vantage, prefix) for s in history.states(vantage, prefix)}
             wrong += 1
             truth = f"{' or '.join(sorted(endings))} at {sorted(distances[key])}"
             claim = f"{ending} at hop {hop} from {vantage_name}"

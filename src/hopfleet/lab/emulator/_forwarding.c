@@ -14,6 +14,7 @@ enum { DROPS_PROBES = 1, DROPS_TIME_EXCEEDED = 2, RESETS_HOP_LIMIT = 4, LISTED_O
 enum { UNREACHABLE = 2, LOOP = 3 };
 enum { LISTED_HOST = 1, RESET_HOP_LIMIT = 64 };
 enum { EXPIRED, DELIVERED, ARRIVED };
+enum { CALM, LOOPS, HAS_NO_ROUTE, SWALLOWS };
 
 typedef struct {
     int64_t first_distance;
@@ -45,10 +46,16 @@ typedef struct {
     uint8_t address[16];
 } Vantage;
 
+typedef struct {
+    int32_t route;
+    uint8_t transient;
+} Trouble;
+
 enum { DOMAINS, ROUTERS, EDGES, PREFIXES, VANTAGES, STARTS, ADDRESSES, BY_ADDRESS, OWNERS, EXITS,
-       DISTANCES, TABLES };
+       DISTANCES, TROUBLES, TABLES };
 static const Py_ssize_t ITEM_SIZES[TABLES] = {
-    sizeof(Domain), sizeof(Router), sizeof(Edge), sizeof(Prefix), sizeof(Vantage), 8, 1, 4, 4, 2, 2};
+    sizeof(Domain), sizeof(Router), sizeof(Edge), sizeof(Prefix), sizeof(Vantage), 8, 1, 4, 4, 2, 2,
+    sizeof(Trouble)};
 
 typedef struct {
     PyObject_HEAD
@@ -137,6 +144,12 @@ static int answering(Forwarder *self, const Edge *edge, int next, int region) {
     return router->first_interface;
 }
 
+static int transient_on(Forwarder *self, int edge, const Prefix *to) {
+    if (edge < 0 || edge >= ROWS(TROUBLES)) return CALM;
+    const Trouble *trouble = AT(Trouble, TROUBLES, edge);
+    return trouble->route < 0 || trouble->route == to->route ? trouble->transient : CALM;
+}
+
 static int in_range(Py_ssize_t index, Py_ssize_t count) {
     if (index < 0 || index >= count) PyErr_SetString(PyExc_IndexError, "no such row");
     return index >= 0 && index < count;
@@ -186,6 +199,8 @@ static PyObject *walk(Forwarder *self, PyObject *args) {
             if (router->hashed & HASH_PACKET) hash = mix(hash + nonce);
             next = found[hash % count];
         }
+        int transient = transient_on(self, next, &to);
+        if (transient) next = transient == LOOPS ? edge->reverse : -1;
         if (trail) {
             int interface = answering(self, edge, next, from->region);
             PyObject *step = Py_BuildValue("iiid", edge->far, interface, e, delay_s);
@@ -199,13 +214,14 @@ static PyObject *walk(Forwarder *self, PyObject *args) {
         else if (router->filters & dropping) {
             if (!(router->filters & REJECTS)) break;
             stop = DELIVERED, fate = UNREACHABLE, code = 0;
-        } else if (last && !count) stop = DELIVERED;
+        } else if (transient == HAS_NO_ROUTE) stop = DELIVERED, fate = UNREACHABLE, code = 0;
+        else if (last && !count) stop = DELIVERED;
         if (stop >= 0) {
             int interface = stop == ARRIVED ? probed : answering(self, edge, next, from->region);
             return Py_BuildValue("iiiidiiKii", stop, edge->far, interface, hop, delay_s, fate, code,
                                  label, hop_limit - hop + 1, passed);
         }
-        if (!count) break;
+        if (next < 0) break;
         passed |= router->filters;
         if (router->filters & RESETS_HOP_LIMIT) hop_limit = hop + RESET_HOP_LIMIT;
         if (router->quirks & ZEROES_LABEL) label = 0;

@@ -7,20 +7,24 @@ order by as much as forward delays differ.
 import math
 import random
 from bisect import bisect_left, bisect_right, insort
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
+from itertools import chain, repeat
 from pathlib import Path
-from typing import BinaryIO
+from typing import Any, BinaryIO
 
+import msgspec
 import numpy as np
 
 from hopfleet.core.errors import InputError
+from hopfleet.lab.emulator.changes import Change, Kind
 from hopfleet.lab.emulator.tables import Table
 
 DISORDER_S = 2.0  # no request is made known later than this after a newer one
 MAX_LAG_S = 0.5  # an emulator that falls further behind voids the run
 FORMAT = 2
 LEARNING_S = 5.0  # after a router's first drop, in which a fleet may still be finding its limit
+OVERRUN_STEP_S = 0.1  # of a router's overruns within it, one's time is kept
 _SLACK_S = 1e-6  # for rounding, so that a schedule exactly at the limit passes
 
 TALLY = np.dtype(
@@ -35,6 +39,7 @@ TALLY = np.dtype(
         ("later_drops", "i8"),  # more than LEARNING_S after the first
     ]
 )
+OVERRUN = np.dtype([("router", "i4"), ("at_s", "f8")])
 
 
 @dataclass(frozen=True)
@@ -44,9 +49,18 @@ class Counters:
     malformed: int = 0
     overflows: int = 0  # datagrams that the emulator's sockets lost
     lag_s: float = 0.0  # the most that it fell behind
-    failed_links: tuple[int, ...] = ()
     echoes: Table = field(default_factory=lambda: np.zeros(0, TALLY))  # the same for Echo Requests
-    failed_at_s: tuple[float, ...] = ()  # of each of those links
+    overrun_times: Table = field(default_factory=lambda: np.zeros(0, OVERRUN))
+    changes: tuple[Change, ...] = ()  # the log of what truly changed
+    changed_at_s: tuple[float, ...] = ()  # on any host, and also as each transient ended
+    began_s: float = math.inf  # at the first probe
+    ended_s: float = 0.0  # at the last
+
+    @property
+    def failed_links(self) -> tuple[int, ...]:
+        """Those that have failed, and not returned."""
+        last = {change.subject: change.kind for change in self.changes if change.is_of_link}
+        return tuple(link for link, kind in last.items() if kind is Kind.LINK_DOWN)
 
     @property
     def overruns(self) -> Table:
@@ -67,13 +81,17 @@ class Counters:
             sum(host.malformed for host in hosts),
             sum(host.overflows for host in hosts),
             max(host.lag_s for host in hosts),
-            max((host.failed_links for host in hosts), key=len),
             np.sort(np.concatenate([host.echoes for host in hosts]), order="router"),
-            max(hosts, key=lambda host: (len(host.failed_at_s), host.probes)).failed_at_s,
+            np.concatenate([host.overrun_times for host in hosts]),
+            max(hosts, key=lambda host: (len(host.changes), -host.began_s)).changes,
+            tuple(sorted(at_s for host in hosts for at_s in host.changed_at_s)),
+            min(host.began_s for host in hosts),
+            max(host.ended_s for host in hosts),
         )
 
     def save(self, file: Path | BinaryIO) -> None:
-        np.savez(file, format=FORMAT, **vars(self))
+        log: dict[str, Any] = {"changes": msgspec.json.encode(self.changes)}
+        np.savez(file, format=FORMAT, **(vars(self) | log))
 
     @classmethod
     def load(cls, file: Path | BinaryIO) -> "Counters":
@@ -86,11 +104,23 @@ class Counters:
                 figures = {
                     n: saved[n].item() for n in ("probes", "malformed", "overflows", "lag_s")
                 }
-                figures["failed_at_s"] = tuple(map(float, saved.get("failed_at_s", ())))
-                failed = tuple(saved["failed_links"].tolist())
-                return cls(saved["tallies"], failed_links=failed, echoes=saved["echoes"], **figures)
+                return cls(saved["tallies"], echoes=saved["echoes"], **figures, **_course(saved))
         except (OSError, ValueError, KeyError) as error:
             raise InputError(f"{file} holds no router counters: {error}") from None
+
+
+def _course(saved: Mapping[str, Table]) -> dict[str, Any]:
+    if "changes" not in saved:  # an earlier release's, whose links could only fail
+        times = [float(at_s) for at_s in saved.get("failed_at_s", ())]
+        failed = zip(saved["failed_links"].tolist(), chain(times, repeat(0.0)), strict=False)
+        changes = tuple(Change(Kind.LINK_DOWN, *each) for each in failed)
+        return {"changes": changes, "changed_at_s": tuple(times)}
+    return {
+        "overrun_times": saved["overrun_times"],
+        "changes": msgspec.json.decode(saved["changes"].item(), type=tuple[Change, ...]),
+        "changed_at_s": tuple(saved["changed_at_s"].tolist()),
+        **{name: saved[name].item() for name in ("began_s", "ended_s")},
+    }
 
 
 class Tokens:
@@ -156,7 +186,8 @@ class Meter:
 
     __slots__ = (
         *("_arrivals", "_counted", "_first_drop_s", "_room", "drops", "first_overrun_s"),
-        *("first_request_s", "last_overrun_s", "later_drops", "peak", "rate", "requests"),
+        *("first_request_s", "last_overrun_s", "later_drops", "overrun_s", "peak", "rate"),
+        "requests",
     )
 
     def __init__(self, rate: float) -> None:
@@ -164,6 +195,7 @@ class Meter:
         self.requests = self.drops = self.later_drops = self.peak = 0
         self.first_request_s = self.first_overrun_s = self._first_drop_s = math.inf
         self.last_overrun_s = -math.inf
+        self.overrun_s: dict[float, float] = {}
         self._arrivals: list[float] = []
         self._counted = 0  # arrivals whose sliding second is complete and counted
         self._room = 16
@@ -187,6 +219,7 @@ class Meter:
     def _overrun(self, at_s: float) -> None:
         self.first_overrun_s = min(self.first_overrun_s, at_s)
         self.last_overrun_s = max(self.last_overrun_s, at_s)
+        self.overrun_s[at_s // OVERRUN_STEP_S] = at_s
 
     def _count(self, end: int) -> None:
         arrivals = self._arrivals

@@ -10,13 +10,18 @@ from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler
 from socketserver import ThreadingTCPServer
 
+import msgspec
+
 from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.lab.emulator.buckets import Counters
+from hopfleet.lab.emulator.changes import Change, Kind
 from hopfleet.lab.emulator.host import Host
 from hopfleet.lab.emulator.sockets import Sockets, resolve
 
 TIMEOUT_S = 60.0
 MAX_PARALLEL_CALLS = 32
+
+_decode = msgspec.json.Decoder(Change).decode
 
 
 def serve(host: Host, sockets: Sockets, stop: threading.Event) -> None:
@@ -33,11 +38,12 @@ def serve(host: Host, sockets: Sockets, stop: threading.Event) -> None:
                         host.counters().save(body)
                     case ["reset"]:
                         host.reset()
-                    case ["fail", link] if link.isdecimal():
-                        host.fail_link(int(link))
+                    case ["change"]:
+                        asked = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                        body.write(msgspec.json.encode(host.change(_decode(asked))))
                     case _:
                         raise InputError(f"{self.path!r} is no emulator command")
-            except InputError as error:
+            except (InputError, msgspec.DecodeError) as error:
                 status, body = HTTPStatus.BAD_REQUEST, io.BytesIO(str(error).encode())
             self.send_response_only(status)
             self.end_headers()
@@ -65,18 +71,23 @@ class Hosts:
         """Start counting afresh, as for a new round."""
         self._call("/reset")
 
+    def change(self, change: Change) -> Change:
+        """Change the network now, and return the log's entry."""
+        entries = map(_decode, self._call("/change", msgspec.json.encode(change)))
+        return min(entries, key=lambda entry: entry.at_s)
+
     def fail_link(self, link: int) -> None:
-        self._call(f"/fail/{link}")
+        self.change(Change(Kind.LINK_DOWN, link))
 
-    def _call(self, path: str) -> list[bytes]:
+    def _call(self, path: str, request: bytes = b"") -> list[bytes]:
         with ThreadPoolExecutor(MAX_PARALLEL_CALLS) as pool:
-            return list(pool.map(lambda gateway: _post(gateway, path), self.gateways))
+            return list(pool.map(lambda gateway: _post(gateway, path, request), self.gateways))
 
 
-def _post(gateway: str, path: str) -> bytes:
+def _post(gateway: str, path: str, request: bytes) -> bytes:
     connection = HTTPConnection(*resolve(gateway), timeout=TIMEOUT_S)
     try:
-        connection.request("POST", path)
+        connection.request("POST", path, request)
         response = connection.getresponse()
         body = response.read()
     except OSError as error:

@@ -16,7 +16,9 @@ import msgspec
 
 from hopfleet.core.addresses import Address
 from hopfleet.lab.emulator.buckets import Counters
+from hopfleet.lab.emulator.changes import Change
 from hopfleet.lab.emulator.codec import read_probe, write_replies
+from hopfleet.lab.emulator.course import Course
 from hopfleet.lab.emulator.network import Network
 from hopfleet.lab.emulator.routers import DROPPED, WHOLE, Answer, Routers
 from hopfleet.lab.emulator.sockets import Endpoint, Sockets, peer
@@ -66,17 +68,20 @@ class Host:
         self._hosts = [peer(host) for host in hosts]
         self._peers = set(self._hosts)
         self._index = hosts.index(sockets.endpoint)
-        self._routers = Routers(network, seed=self._index)
+        self._lock = threading.Lock()  # control requests come from another thread
+        self._changing = threading.Lock()
+        self._course = Course(network, self._lock, time.time)
+        self._routers = Routers(network, self._index, self._course)
         self._vantages = {bytes(a): n for n, a in enumerate(network.vantages["address"])}
         styles = enumerate(network.routers[["quirks", "salt"]].tolist())
         self._styles = {router: style for router, style in styles if style[0]}
         self._clocks: dict[int, ClockOffset] = defaultdict(ClockOffset)  # by IPv4 address
         self._serials = count()
         self._claimed: dict[int, tuple[float, list[Draft]]] = {}  # by serial, oldest first
-        self._lock = threading.Lock()  # control requests come from another thread
         self.reset()
 
     def run(self, stop: threading.Event) -> None:
+        threading.Thread(target=self._follow_plan, args=[stop], daemon=True).start()
         while not stop.is_set():
             self._sockets.wait(max(0, min(IDLE_S, self._outbox.due_s - time.time())))
             started_s = time.monotonic()
@@ -103,9 +108,14 @@ class Host:
             self._malformed, self._lag_s = 0, 0.0
             self._overflows = -self._sockets.overflows()
 
-    def fail_link(self, link: int) -> None:
-        with self._lock:
-            self._routers.fail_link(link)
+    def change(self, change: Change) -> Change:
+        with self._changing:
+            return self._course.change(change, time.time())
+
+    def _follow_plan(self, stop: threading.Event) -> None:
+        while not stop.wait(min(IDLE_S, self._course.due_s - time.time())):
+            with self._changing:
+                self._course.advance(time.time())
 
     def _receive(self) -> None:
         drafts: dict[int, list[tuple[Claim, Draft]]] = defaultdict(list)

@@ -1,7 +1,7 @@
 """A network as flat arrays, which any number of processes map from one directory."""
 
 import csv
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, fields, replace
 from functools import cached_property
 from pathlib import Path
@@ -17,9 +17,21 @@ from hopfleet.core.job import Budget, Job, Origins, Prefix, Router, Settings, Ta
 from hopfleet.core.prefix_table import keys_of
 from hopfleet.core.probes import MAX_HOP_LIMIT
 from hopfleet.lab.emulator._forwarding import Forwarder
+from hopfleet.lab.emulator.changes import Change
 from hopfleet.lab.emulator.routing import domain_distances
 from hopfleet.lab.emulator.shape import Shape
-from hopfleet.lab.emulator.tables import FAILURE, FAR, ROUTE, ROUTER, Filter, Quirk, Table, Tier
+from hopfleet.lab.emulator.tables import (
+    FAILURE,
+    FAR,
+    ROUTE,
+    ROUTER,
+    TROUBLE,
+    Filter,
+    Quirk,
+    Relation,
+    Table,
+    Tier,
+)
 from hopfleet.packets.wire import UDP
 
 FORMAT = 2
@@ -33,6 +45,7 @@ class _Manifest(msgspec.Struct):
     seed: int
     age: int
     real_graphs: bool = False
+    plan: tuple[Change, ...] = ()
 
 
 class Hop(NamedTuple):
@@ -65,12 +78,17 @@ class Network:
     exits: Table  # (AS row, route, 2): the best goal, and an equally good one or NO_GOAL
     distances: Table
     failures: Table
+    plan: tuple[Change, ...] = ()  # besides those failures, and any churn
 
     @cached_property
     def forwarder(self) -> Forwarder:
+        return self.troubled_forwarder(np.zeros(0, TROUBLE))
+
+    def troubled_forwarder(self, troubles: Table) -> Forwarder:
         return Forwarder(
             *(self.domains, self.routers, self.edges, self.prefixes, self.vantages, self.starts),
             *(self.addresses, self.by_address, self.owners, self.exits, self.distances),
+            troubles,
         )
 
     @cached_property
@@ -99,6 +117,21 @@ class Network:
         """By router: whether it belongs to a tier-1 AS."""
         return np.asarray(self.domains["tier"][self.routers["domain"]] == Tier.CORE)
 
+    @cached_property
+    def movable_classes(self) -> set[int]:
+        """Those with prefixes, and an origin that has several providers."""
+        buyers = self.neighbours["domain"][self.neighbours["relation"] == Relation.PROVIDER]
+        providers = np.bincount(buyers, minlength=len(self.domains))
+        classes = np.unique(self.prefixes["route"])
+        return set(classes[providers[self.routes["domain"][classes]] > 1].tolist())
+
+    def classes_of_origin(self, route: int) -> list[int]:
+        """Those that have the same origin as this one."""
+        if not 0 <= route < len(self.routes):
+            raise InputError(f"this network has no class {route}")
+        origins = self.routes[["domain", "asn"]]
+        return [int(each) for each in np.flatnonzero(origins == origins[route])]
+
     @property
     def floor_s(self) -> float:
         """The least time in which any fleet can measure every prefix's last hop."""
@@ -111,7 +144,7 @@ class Network:
             # Truncating a file would crash the processes that have it mapped.
             (directory / f"{name}.npy").unlink(missing_ok=True)
             np.save(directory / f"{name}.npy", getattr(self, name))
-        manifest = _Manifest(FORMAT, self.shape, self.seed, self.age, self.real_graphs)
+        manifest = _Manifest(FORMAT, self.shape, self.seed, self.age, self.real_graphs, self.plan)
         (directory / _MANIFEST).write_bytes(msgspec.json.format(msgspec.json.encode(manifest)))
 
     @classmethod
@@ -128,7 +161,7 @@ class Network:
             raise InputError(f"{directory} holds no usable network: {error}") from None
         identity = manifest.shape, manifest.seed, manifest.age, manifest.real_graphs
         if manifest.format > 1:
-            return cls(*identity, **arrays)
+            return cls(*identity, plan=manifest.plan, **arrays)
         arrays["routers"] = require_fields(arrays["routers"], ROUTER)
         arrays["routes"] = routes = require_fields(arrays["routes"], ROUTE)
         routes["asn"] = arrays["domains"]["asn"][routes["domain"]]
@@ -143,16 +176,24 @@ class Network:
 
     def without_link(self, link: int) -> "Network":
         """The network after a redundant link has failed and routing has converged."""
+        after = replace(self, edges=self.edges.copy(), distances=self.distances.copy())
+        for table, index, values in self.link_rows(link, False, self):
+            getattr(after, table)[index] = values
+        return after
+
+    def link_rows(self, link: int, up: bool, original: "Network") -> Iterator[tuple[str, Any, Any]]:
+        """The table, index and new values of all that changes when a link fails or returns."""
         ends = np.flatnonzero(self.edges["link"] == link)
         if len(ends) != 2 or not self.edges["redundant"][ends].all():
             raise InputError(f"link {link} is not a redundant link of this network")
-        edges, distances = self.edges.copy(), self.distances.copy()
-        edges["up"][ends] = False
-        for domain in self.domains[self.routers["domain"][edges["near"][ends]]]:
+        edges = self.edges.copy()
+        edges["up"][ends] = up
+        yield "edges", ends, edges[ends]
+        for domain in self.domains[np.unique(self.routers["domain"][edges["near"][ends]])]:
             rows = domain_distances(domain, self.routers, edges).ravel()
-            distances[domain["first_distance"] :][: len(rows)] = rows
-        distances[self.distances == FAR] = FAR  # a failure opens no route
-        return replace(self, edges=edges, distances=distances)
+            own = slice(domain["first_distance"], domain["first_distance"] + len(rows))
+            rows[original.distances[own] == FAR] = FAR  # a drawn route keeps to its chain
+            yield "distances", own, rows
 
     def address(self, interface: int) -> Address:
         return bytes(self.addresses[interface])
@@ -303,7 +344,7 @@ class Network:
         )
 
 
-_ARRAYS = [field.name for field in fields(Network)][4:]
+_ARRAYS = [field.name for field in fields(Network)][4:-1]
 
 
 def _write_csv(path: Path, header: list[str], rows: Iterable[Iterable[object]]) -> None:

@@ -37,6 +37,8 @@ class Profile:
                 shape = replace(shape, core_routers=min(shape.core_routers // 2, 12), inventory=0)
             case "field":
                 shape = shape.field()
+            case "churn":
+                shape = replace(shape, churn_routes=0.02, churn_links=0.002)
             case "rough":
                 shape = shape.rough()
             case _:

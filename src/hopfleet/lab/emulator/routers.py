@@ -13,7 +13,17 @@ import numpy as np
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.probes import Method, Outcome
-from hopfleet.lab.emulator.buckets import TALLY, Bucket, Counters, DrainedTokens, Meter, Tokens
+from hopfleet.lab.emulator.buckets import (
+    OVERRUN,
+    TALLY,
+    Bucket,
+    Counters,
+    DrainedTokens,
+    Meter,
+    Tokens,
+)
+from hopfleet.lab.emulator.changes import Change
+from hopfleet.lab.emulator.course import Course
 from hopfleet.lab.emulator.network import Network
 from hopfleet.lab.emulator.tables import Fate, Filter, Fragments, PortReply, Quirk, Stop
 from hopfleet.packets.wire import ICMPV6, TCP, UDP
@@ -76,10 +86,11 @@ class _Traits(NamedTuple):
 
 
 class Routers:
-    def __init__(self, network: Network, seed: int = 0) -> None:
-        self.network = network  # as it is now, after any link failures
+    """Probes advance the network's course, unless the caller brings and advances its own."""
+
+    def __init__(self, network: Network, seed: int = 0, course: Course | None = None) -> None:
+        self._course, self._advances = course or Course(network), course is None
         self._shape = network.shape
-        self._walk = network.forwarder.walk
         self._addresses = network.addresses.tobytes()
         self._traits = [_Traits(*row) for row in network.routers[list(_Traits._fields)].tolist()]
         self._rng = random.Random(seed)
@@ -90,12 +101,14 @@ class Routers:
         self._fragmented: dict[int | Address, int] = {}
         self._used_by_others: dict[int | Address, int] = {}  # fragment ids
         self._lowered_mtu: dict[tuple[int, int], float] = {}
-        self._failed: tuple[int, ...] = ()
-        self._failed_at_s: tuple[float, ...] = ()
         self._now_s = 0.0  # of the latest probe
-        self._doomed: list[tuple[float, int]] = network.failures.tolist()
         self._began_s = math.inf  # at the first probe
-        self._next_failure_s = -math.inf
+        self._due_s = -math.inf
+
+    @property
+    def network(self) -> Network:
+        """As it is now. Once it has changed, further changes rewrite it in place."""
+        return self._course.network
 
     def probe(
         self,
@@ -130,15 +143,17 @@ class Routers:
     ) -> Answer | None:
         """The answer that a probe draws if `settle` allows it."""
         self._probes, self._now_s = self._probes + 1, sent_s
-        if sent_s >= self._next_failure_s:
-            self._fail_on_schedule(sent_s)
+        if sent_s >= self._due_s:
+            self._advance(sent_s)
         shape, chance = self._shape, self._rng.random
         if (
             shape.blackout_s
             and 0 <= sent_s - self._began_s - shape.blackout_at_s < shape.blackout_s
         ):
             return None
-        end = self._walk(vantage, target, PROTOCOLS[method], label, ports, hop_limit, self._probes)
+        end = self._course.walk(
+            vantage, target, PROTOCOLS[method], label, ports, hop_limit, self._probes
+        )
         if end is None or (shape.loss and chance() < shape.loss / 2):
             return None
         stop, router, interface, hop, delay_s, fate, code, label, hops_left, passed = end
@@ -219,23 +234,29 @@ class Routers:
         self._used_by_others[counter] = used
         return (start + count + used) & 0xFFFFFFFF
 
-    def fail_link(self, link: int) -> None:
-        self.network = self.network.without_link(link)
-        self._failed += (link,)
-        self._failed_at_s += (self._now_s,)
-        self._walk = self.network.forwarder.walk
+    def change(self, change: Change, now_s: float) -> Change:
+        """Change the network now, and return the log's entry."""
+        self._course.advance(now_s)
+        self._due_s = -math.inf
+        return self._course.change(change, now_s)
 
     def counters(self) -> Counters:
         errors, echoes = (
             np.array([meter.tally(router) for router, meter in sorted(meters.items())], TALLY)
             for meters in (self._errors, self._echoes)
         )
+        times = [
+            (n, at_s) for n, meter in self._errors.items() for at_s in meter.overrun_s.values()
+        ]
         return Counters(
             errors,
             self._probes,
-            failed_links=self._failed,
             echoes=echoes,
-            failed_at_s=self._failed_at_s,
+            overrun_times=np.array(times, OVERRUN),
+            changes=tuple(self._course.log),
+            changed_at_s=tuple(self._course.moments_s),
+            began_s=self._began_s,
+            ended_s=self._now_s,
         )
 
     def reset(self) -> None:
@@ -298,11 +319,12 @@ class Routers:
         answer.lost |= not traits.echoes  # but the request counts
         return answer
 
-    def _fail_on_schedule(self, now_s: float) -> None:
-        self._began_s = min(self._began_s, now_s)
-        while self._doomed and self._began_s + self._doomed[0][0] <= now_s:
-            self.fail_link(self._doomed.pop(0)[1])
-        self._next_failure_s = self._began_s + self._doomed[0][0] if self._doomed else math.inf
+    def _advance(self, now_s: float) -> None:
+        self._course.began_s = self._began_s = min(self._began_s, now_s)
+        self._due_s = math.inf
+        if self._advances:
+            self._course.advance(now_s)
+            self._due_s = self._course.due_s
 
 
 def _from_host(answer: Answer, method: int, target: Address, fate: int) -> Answer | None:

@@ -3,12 +3,15 @@
 import socket
 import threading
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 
+from hopfleet.core.addresses import parse
 from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.lab.emulator.buckets import Counters
+from hopfleet.lab.emulator.changes import Change, Kind
 from hopfleet.lab.emulator.cluster import Emulator
 from hopfleet.lab.emulator.control import Hosts, serve
 from hopfleet.lab.emulator.host import Host
@@ -72,6 +75,17 @@ def running_hosts(directory: Path) -> Hosts:
     if not (directory / GATEWAYS).exists():
         raise InputError(f"no emulator runs on {directory}")
     return Hosts((directory / GATEWAYS).read_text().split())
+
+
+def change_of(network: Network, kind: Kind, subject: str) -> Change:
+    """`subject` is a link's number, or a prefix of the class."""
+    is_of_link = Change(kind, 0).is_of_link
+    with suppress(ValueError):
+        if is_of_link:
+            return Change(kind, int(subject))
+        if (prefix := network.forwarder.locate(parse(subject.partition("/")[0]))[0]) >= 0:
+            return Change(kind, int(network.prefixes["route"][prefix]))
+    raise InputError(f"{subject!r} is no {'link' if is_of_link else 'prefix'} of this network")
 
 
 def latest_counters(directory: Path) -> Counters:

@@ -87,6 +87,10 @@ class Shape(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     loss: Share = 0.0  # half of it before the router, half after
     link_failures: Annotated[int, Meta(ge=0, le=100)] = 0
     failure_interval_s: Annotated[float, Meta(gt=0)] = 20.0  # counted from the first probe
+    churn_routes: Annotated[float, Meta(ge=0, le=100)] = 0.0  # of the classes, move in an hour
+    churn_links: Annotated[float, Meta(ge=0, le=100)] = 0.0  # of the links, fail or return in one
+    transients: Share = 0.2  # of those changes pass through a loop, no route or a black hole
+    transient_s: Annotated[float, Meta(ge=0, le=3600)] = 30.0  # at most
     tight_budgets: Share = 0.0  # routers with a tenth of the rate and half the burst
     tight_listed: bool = False  # the inventory also lists those, with their budgets
     drained: Share = 0.0  # routers that also answer other people
@@ -100,6 +104,10 @@ class Shape(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     unlisted_tight: Share = 0.0  # a tenth of the rate and half the burst
     unlisted_per_source: Share = 0.0  # 1 a second for each source, burst 6, as on older Linux
     unlisted_unreachables: Share = 0.0  # 1 Unreachable a second
+
+    @property
+    def has_churn(self) -> bool:
+        return bool(self.churn_routes or self.churn_links)
 
     def rough(self) -> "Shape":
         """The same size with every trouble turned on."""

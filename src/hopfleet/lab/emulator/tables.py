@@ -11,6 +11,7 @@ Table: TypeAlias = NDArray[Any]
 NO_GOAL = 0xFFFF
 FAR = 0xFFFF  # the distance to a goal that cannot be reached
 REGIONS = 4
+ALL_ROUTES = -1
 
 
 class Tier(IntEnum):
@@ -180,5 +181,7 @@ ROUTE = _record(domain="i4", salt="u4", engineered="?", asn="u4")
 ANNOUNCEMENT = _record(route="i4", to="i4", prepends="u1")
 PREFIX = _record(router="i4", route="i4", length="u1", fate="u1", code="u1")
 VANTAGE = _record(edge="i4", region="i4", address="(16,)u1")
+# By edge: the `Transient`, counted from 1, that a class's packets meet instead of taking it.
+TROUBLE = _record(route="i4", transient="u1")
 # A link that goes down so long after the first probe. Sorted by time.
 FAILURE = _record(at_s="f8", link="i4")
