@@ -29,6 +29,16 @@ class Example(msgspec.Struct, frozen=True):
     flow: int = 0
 
 
+class Witness(msgspec.Struct, frozen=True):
+    """A probe whose answer has changed. It is sent again until the old one returns."""
+
+    vantage: str
+    target: str
+    flow: int
+    hop: int
+    address: str  # that used to answer it
+
+
 class Event(msgspec.Struct, frozen=True, kw_only=True):
     """Addresses and prefixes are RFC 5952 text, and times are Unix seconds."""
 
@@ -52,6 +62,7 @@ class Event(msgspec.Struct, frozen=True, kw_only=True):
     vantages: int = 0
     prefixes: int = 0
     example: Example | None = None
+    witnesses: tuple[Witness, ...] = ()
     rtt_before_ms: float | None = None
     rtt_after_ms: float | None = None
     flapping: bool = False  # its further changes are held back until it has settled
