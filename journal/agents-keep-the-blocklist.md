@@ -1,7 +1,7 @@
 # Agents keep the blocklist, and maps have ids
 
 ## Problem
-[Agents remembered](agents-remember.md) a reload only while they ran. If all disks went back and all agents restarted, blocked space was probed,
+[Agents remembered](bugs/agents-remember.md) a reload only while they ran. If all disks went back and all agents restarted, blocked space was probed,
 and map numbers were used again. That note shows that only a disk outside the snapshot can tell.
 
 ## When may an agent drop a block?

@@ -66,5 +66,5 @@ and 300 vantages took 439 s, with a highest peak of 48.
 
 The last three cannot go back safely. A listed router that has not answered in this round may no longer be on the way, so
 probes that name it count as blind, and their pool starts at 20 to 30 a second. That rule is why [a route change between
-rounds](overrun-after-a-route-change.md) overruns nothing. All three are lower bounds on speed. The bounds on bursts beside them are unchanged, and the
+rounds](bugs/overrun-after-a-route-change.md) overruns nothing. All three are lower bounds on speed. The bounds on bursts beside them are unchanged, and the
 first two still hold at their old values once the routers have been heard.

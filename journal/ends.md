@@ -29,7 +29,7 @@ What stays apart, and why:
 | A loop that other prefixes bear out is plain `single` | Of 5,399 loops, the one that was misread had that grade. So every loop that no probe has decided is `likely`: 229 of them |
 | Withdraw loops that only the way in decides | It would lose 25 of those 5,399, all right. They stay traced, and name both routers |
 | `disputed` for any other end on the tree | 735 of 3,000 on `operators`, as few aliases are confirmed. With another /48 too: 289 |
-| Withdraw a lone vantage's dark ends | [Counted before](one-agent-all-round.md). They are `single` |
+| Withdraw a lone vantage's dark ends | [Counted before](bugs/one-agent-all-round.md). They are `single` |
 
 The loops are from the census alone, with 15% of 2,000 prefixes looping, on seeds 1 to 6 of `plain`, `operators` and `field`. Grading costs no probe.
 

@@ -53,4 +53,4 @@ rejoined through a snapshot in 1.5 and 1.6 s, and the log reader still agreed wi
 If a real learner is strictly ahead of every voter at a whole restart, it is chosen and no leader
 is elected. This is safe, but an operator must delete its directory. It takes a rejoin, a restart of
 all members and a write in flight at the same moment, and no storm has produced it. It has since been
-[reproduced and fixed](etcd-without-a-leader.md).
+[reproduced and fixed](bugs/etcd-without-a-leader.md).

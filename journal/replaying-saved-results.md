@@ -2,7 +2,7 @@
 
 ## Problem
 
-A round never ended while its shard crashed faster than [one tree](takeovers-on-a-tight-budget.md) or [one loop](takeovers-in-a-silent-loop.md) took. Reusing saved
+A round never ended while its shard crashed faster than [one tree](bugs/takeovers-on-a-tight-budget.md) or [one loop](bugs/takeovers-in-a-silent-loop.md) took. Reusing saved
 results had worked before, but without times they would also have answered the checks for outages.
 
 ## Design

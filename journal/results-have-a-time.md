@@ -3,8 +3,8 @@
 ## Problem
 
 Saved results had no time, so each step judged a silence at once, by whether its vantage had lately heard from far enough. That missed
-[far outages](far-outage-is-not-waited-out.md), [outages toward some targets](outage-toward-some-targets.md), [two steps altogether](sorting-trusts-an-outage.md), and
-every refusal or loop that passes. Any route change made a shard start over, so long rounds [tolerated small ones](small-route-changes.md).
+[far outages](bugs/far-outage-is-not-waited-out.md), [outages toward some targets](bugs/outage-toward-some-targets.md), [two steps altogether](bugs/sorting-trusts-an-outage.md), and
+every refusal or loop that passes. Any route change made a shard start over, so long rounds [tolerated small ones](bugs/small-route-changes.md).
 
 ## The clock
 

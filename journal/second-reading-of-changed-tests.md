@@ -8,7 +8,7 @@ time, one run each. No test of real processes was run, and no fix was taken out 
 
 | where | change | verdict |
 |---|---|---|
-| `faults/test_fleet.py`, overload | The round's limit went from 600 to 900 s after the test had failed, and it must now save results every 60 s | Weaker. It injects no fault, but it is the fault suite's test of overload, so its limit is no mere speed pin. The new check is a gain, but a round of 601 to 900 s now passes. The old limit cannot be restored, since the round takes [about 640 s](overload-test-had-a-deadline.md) |
+| `faults/test_fleet.py`, overload | The round's limit went from 600 to 900 s after the test had failed, and it must now save results every 60 s | Weaker. It injects no fault, but it is the fault suite's test of overload, so its limit is no mere speed pin. The new check is a gain, but a round of 601 to 900 s now passes. The old limit cannot be restored, since the round takes [about 640 s](bugs/overload-test-had-a-deadline.md) |
 | `bench/simulated_faults.py` | Seeds 25, 61 and 107 leave a looping target `inconclusive`. They are listed as expected failures, and `--record` can list more such seeds | Weaker in this one point: at 5ea5549 CI allowed no `inconclusive` target on any seed. The answer is withheld and not false, and a listed seed must fail in just that way. The seeds, faults and timing are unchanged, and the other checks are stricter |
 
 Two more second readers, both models, read the changes from 852d592 to 47fc6ee. They found these looser:
@@ -39,11 +39,11 @@ Two more second readers, both models, read the changes from 852d592 to 47fc6ee. 
 | the same, idle routers | 20 ms | 40 ms. An unheard router takes 115† | the same, but for the unheard router |
 | the same, probes that go astray | over 80 slots | over 40; the bound on bursts is unchanged | the same |
 | the same, blind probes | over 150 slots in 6 s | in 8 s, and 136† in 6; the bound on bursts is unchanged | here |
-| `planner/test_census.py` | 2,100 replies, 3.5 probes a prefix, 120 s | 4,100, 18, 170 | [one vantage's end](one-vantages-end.md), [silent routers](ends-before-silent-routers.md) |
-| `aliases/test_resolver.py` | 4.5 probes an address, 64 s | 12, 75 | [false aliases](false-aliases-from-counters.md) |
+| `planner/test_census.py` | 2,100 replies, 3.5 probes a prefix, 120 s | 4,100, 18, 170 | [one vantage's end](bugs/one-vantages-end.md), [silent routers](bugs/ends-before-silent-routers.md) |
+| `aliases/test_resolver.py` | 4.5 probes an address, 64 s | 12, 75 | [false aliases](bugs/false-aliases-from-counters.md) |
 | `planner/test_proving.py`, repeats | 6, and 18 more for a suspect; a hot end is asked twice | 18 and 28; 6 times | here |
 | the same, a hub of 81 ways | 264 probes | 1,620†; the test went with its shortcut | here |
-| `planner/test_warm_rounds.py` | under 0.7 of a cold round's probes, under half its alias probes, none for grafts or proofs | no bound, and proofs are required | [warm rounds](warm-round-keeps-old-paths.md), for all probes together |
+| `planner/test_warm_rounds.py` | under 0.7 of a cold round's probes, under half its alias probes, none for grafts or proofs | no bound, and proofs are required | [warm rounds](bugs/warm-round-keeps-old-paths.md), for all probes together |
 
 ## Wrong tests, replaced by ones as strict
 

@@ -10,7 +10,7 @@ A developer of the budget, a model, in a simulated round.
 
 ## Cause
 
-Pairs of faces are joined [rank by rank](../one-false-face-spoils-two-routers.md), and a group is dropped if one vantage has seen two of it.
+Pairs of faces are joined [rank by rank](one-false-face-spoils-two-routers.md), and a group is dropped if one vantage has seen two of it.
 Another address passed for a face in the very first rank, so no rank ever gave a sound group.
 
 ## Fix

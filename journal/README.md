@@ -1,0 +1,108 @@
+# Journal
+
+Each entry gives a problem, the options that were tried, and their figures at the time. [The manual](../README.md#manual) describes the product as it is.
+[bugs/](bugs) has a report for each cause of a bug, named after its symptom.
+
+## The budget
+
+- [One calendar for each router](calendar.md)
+- [Booking for the worst case](booking-rules.md)
+- [Charging a probe to routers that it may not reach](charging.md)
+- [The last overruns](bursts.md)
+- [Waves at routers that are whole and known](waves.md)
+- [Streams in place of pools and mark-ups](streams.md)
+- [Two attempts to loosen the rules for what may be one router](sharing-turns.md)
+- [Two alias relations](aliases.md)
+- [Pieces that no vote merges](hosts.md)
+- [Proving routers apart, in place of capping all that share a /48](positions.md)
+- [Learning a limit only from drops](limits-from-drops.md)
+- [Where a tight router lies](placing-tight-routers.md)
+- [Tight routers among fast ones](tight-routers-among-fast-ones.md)
+
+## Last hops
+
+- [The census: last hops for one reply each](census.md)
+- [The census without a chain of steps](census-without-a-chain.md)
+- [The census as arrays, for one reply a prefix](census-as-arrays.md)
+- [One reading of a trace's end, and what it rests on](ends.md)
+- [Loops are read once, and in waves](loops-in-waves.md)
+
+## Paths and links
+
+- [What to probe](planner.md)
+- [Figures of the first planner](first-planner-figures.md)
+- [A planner of stretches, trees and one price](stop-sets.md)
+- [Trees that foretell one another](precedents.md)
+- [Right paths and right last hops](paths.md)
+- [Listing every branch](branches.md)
+- [One membership step](membership.md)
+- [Why a routing class was missed](sorting-tests.md)
+- [Finding the last per cent of links](links.md)
+- [Hubs that hide their ingress](brackets.md)
+- [Publishing only the links that the packets prove](proving-links.md)
+- [Sparing the hubs](sparing-hubs.md)
+- [Silent hops that are not there](silent-hops.md)
+- [A silence stands where the vantage's own results place it](placing-silences.md)
+- [Optional work gets an allowance](allowances.md)
+
+## Warm rounds and changes
+
+- [What a warm round may keep](warm-rounds.md)
+- [Results have a time](results-have-a-time.md)
+
+## Time and scale
+
+- [The baseline](baseline.md)
+- [The planner's critical path](critical-path.md)
+- [The last steps of a round](closing-a-round.md)
+- [CPU for each probe](cpu.md)
+- [What the fleet costs besides planning](what-the-fleet-costs.md)
+- [What 600 agents cost, and what broke at that size](scale.md)
+- [Dividing the targets among shards](division-among-shards.md)
+- [Full-size rounds with streams and columns](full-size-with-columns.md)
+- [The first full-size round after the fixes](first-full-size-round-after-the-fixes.md)
+- [Progress, the expected end, and dry runs](expected-end.md)
+- [From the last probe to the map](publishing.md)
+
+## The fleet
+
+- [Running planners as processes](coordinator.md)
+- [Owning a role without leases in the store](tenures.md)
+- [What a shard's successor takes over](takeover.md)
+- [Taking over a shard quickly, and without repeating its work](failover.md)
+- [A successor replays saved results](replaying-saved-results.md)
+- [The result store](result-store.md)
+- [The set of replicas is stored](the-set-of-replicas.md)
+- [Keeping an etcd member from voting on an old or empty disk](etcd-old-disks.md)
+- [Keeping the fleet's inputs once](inputs-once.md)
+- [Calls between processes](calls.md)
+- [One line for each agent](relays.md)
+- [Sending on another machine's clock](agent-timing.md)
+- [Agents keep the blocklist, and maps have ids](agents-keep-the-blocklist.md)
+- [Credentials for readers](readers-credentials.md)
+
+## Maps and questions
+
+- [Reading users' files](reading-inputs.md)
+- [Reading paths from a map](map-index.md)
+- [One engine for all of a map's paths](path-engine.md)
+- [A map's estimate of its own accuracy](self-estimate.md)
+- [Telling change from balancer noise](diff.md)
+- [Comparing all of a pair's branches, and finding the cause](diff-by-branches.md)
+- [What a drain touches](drains.md)
+- [Links' delays](link-delays.md)
+- [Routers' ASes, and AS paths](router-ases.md)
+- [The HTTP API](http-api.md)
+
+## Testing and comparing
+
+- [The emulator](emulator.md)
+- [The simulator](simulator.md)
+- [Networks drawn by hand](drawn-networks.md)
+- [Testing the promises from outside](fault-testing.md)
+- [An independent check of the promises](independent-check.md)
+- [The fleet on separate machines](separate-machines.md)
+- [A round on real processes with wide-area delays](round-over-a-wide-area.md)
+- [A second reading of the changed tests](second-reading-of-changed-tests.md)
+- [How to compare with tools that have no budgets](baselines.md)
+- [Against other tools](comparison.md)
