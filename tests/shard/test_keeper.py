@@ -88,3 +88,14 @@ def test_a_new_keeper_repeats_each_shards_last_offer_even_to_an_informed_shard()
     offers = [(1, spare, [], [], [], []) for spare in (5, 0)]
     keeper = Keeper(JOB, EPOCH, 0.0, [to_findings({"backlogs": offers})])
     assert advice(keeper, informed=True).news == list(write_news({"backlogs": offers[1:]}))
+
+
+def test_a_growing_load_is_told_seldom_but_closely():
+    keeper, (router,) = Keeper(JOB, EPOCH, 0.0), addresses("a", 1)
+    routers, told = keeper.calendar.routers, set()
+    routers.hottest_s = 600.0
+    for replies in range(1, 1_000):
+        routers.heated[router] = load_s = replies / 50
+        told.add(told_s := advice(keeper).heat[router])
+        assert max(load_s - 3.01, load_s / 1.51) <= told_s <= load_s
+    assert len(told) < 25

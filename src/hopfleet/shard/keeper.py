@@ -31,6 +31,8 @@ RESOLVE_S = 0.025
 EFFORT, MOST_EFFORT = 0.1, 2.0
 MOST_NEWS_BYTES = 256 << 10  # in one Advice
 MOST_SIGHTINGS = 5_000
+# A load is passed on when it has moved by this share of the hottest router's, or of its own.
+HEAT_STEP, OWN_STEP = 0.005, 0.5
 
 
 class Keeper:
@@ -90,7 +92,7 @@ class Keeper:
         self._take(report)
         routers, had = self.calendar.routers, report.cursors
         self._moved.take(routers.moved)
-        self._heat.take(routers.heated)
+        self._feed_heat()
         self._limits += self.calendar.learner.changed
         self.calendar.learner.changed.clear()
         first = max(had.news, len(self._history) if report.informed else 0)
@@ -143,6 +145,17 @@ class Keeper:
     def revise(self, job: Job) -> None:
         self._job = job
         self.calendar.revise(job)
+
+    def _feed_heat(self) -> None:
+        """Every reply changes a load, so unsifted, each shard would read all the fleet's."""
+        routers, told = self.calendar.routers, self._heat.table
+        step_s, changes = HEAT_STEP * routers.hottest_s, {}
+        for identity, load_s in routers.heated.items():
+            told_s = told.get(identity, 0.0)
+            if abs(load_s - told_s) > min(step_s, OWN_STEP * told_s):
+                changes[identity] = load_s
+        self._heat.take(changes)
+        routers.heated.clear()
 
     def _take(self, report: Report) -> None:
         for item in report.news:
