@@ -129,6 +129,8 @@ SCHEMAS: dict[str, pa.Schema] = {
     "expiring": _schema(prefix=_U32),
     # Its route changed in mid-round, so results up to this `id` say nothing of its path.
     "outdated": _schema(prefix=_U32, id=pa.int64()),
+    # The same for the results of one vantage, whose path is then taken back and walked again.
+    "rerouted": _schema(prefix=_U32, vantage=_U16, id=pa.int64()),
     # It has been traced again since the result with this `id`.
     "retraced": _schema(prefix=_U32, id=pa.int64()),
     # The silences, refusals and loops from before this time have been asked about again.

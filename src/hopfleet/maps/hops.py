@@ -6,9 +6,20 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
+from hopfleet.core.findings import Findings
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import GOLDEN, NONE, Array, hashed, octets, run_starts, to_numpy
+from hopfleet.maps.arrays import (
+    GOLDEN,
+    NONE,
+    Array,
+    distinct,
+    find,
+    hashed,
+    octets,
+    run_starts,
+    to_numpy,
+)
 
 HOPS = "hops.parquet"
 
@@ -20,6 +31,27 @@ def outdated_ids(outdated: pa.Table, prefixes: int) -> Array:
     since = np.full(prefixes + 1, NONE, np.int64)  # the last is for NO_PREFIX
     np.maximum.at(since, to_numpy(outdated["prefix"]), to_numpy(outdated["id"]))
     return since
+
+
+class Outdated:
+    """The results from before a route change or an outage, which say nothing of their paths."""
+
+    def __init__(self, found: Findings, prefixes: int) -> None:
+        self._by_prefix = outdated_ids(found["outdated"], prefixes)
+        prefix, vantage, since = map(to_numpy, found["rerouted"].columns)
+        pairs = ix.pair_key(prefix, vantage)
+        self._pairs = distinct(pairs)
+        self._by_pair = np.full(len(self._pairs) + 1, NONE, np.int64)  # the last is for the others
+        np.maximum.at(self._by_pair, find(self._pairs, pairs), since)
+
+    def covers(self, hops: pa.Table) -> Array:
+        prefix = to_numpy(hops["prefix"])
+        since = self._by_prefix.take(prefix, mode="clip")
+        if len(self._pairs):
+            pairs = ix.pair_key(prefix, to_numpy(hops["vantage"]))
+            since = np.maximum(since, self._by_pair[find(self._pairs, pairs)])
+        is_old: Array = to_numpy(hops["id"]) <= since
+        return is_old
 
 
 def flow_hashes(hops: pa.Table) -> Array:

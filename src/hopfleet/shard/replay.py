@@ -16,7 +16,7 @@ from hopfleet.core.findings import NO_PREFIX, Findings, Purpose
 from hopfleet.core.job import Job
 from hopfleet.core.probes import Result
 from hopfleet.maps.arrays import Array, to_numpy
-from hopfleet.maps.hops import outdated_ids, results_in
+from hopfleet.maps.hops import Outdated, results_in
 from hopfleet.planner import constants
 from hopfleet.planner.probing import Flow
 from hopfleet.topology import outages
@@ -88,8 +88,7 @@ def _reusable(job: Job, saved: Findings) -> pa.Table:
     prefix, time = to_numpy(hops["prefix"]), to_numpy(hops["time"])
     counts = (prefix != NO_PREFIX) & (to_numpy(hops["purpose"]) == Purpose.MAP)
     counts &= ~to_numpy(pc.is_in(hops["step"], _ABOUT_NOW))
-    since = outdated_ids(saved["outdated"], len(job.targets))
-    counts &= to_numpy(hops["id"]) > since.take(prefix, mode="clip")
+    counts &= ~Outdated(saved, len(job.targets)).covers(hops)
     # The census tests the ends that it has found, which only much later results can do.
     found = _ends_found(saved, len(job.targets)).take(prefix, mode="clip")
     counts &= to_numpy(pc.not_equal(hops["step"], "census")) | outages.has_lasted(found, time)

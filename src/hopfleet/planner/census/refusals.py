@@ -11,8 +11,7 @@ import pyarrow.compute as pc
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Ending, Findings, Purpose
 from hopfleet.core.probes import Outcome, Result
-from hopfleet.maps.arrays import to_numpy
-from hopfleet.maps.hops import outdated_ids
+from hopfleet.maps.hops import Outdated
 from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Context
 from hopfleet.planner.probing import Flow
@@ -30,8 +29,7 @@ class Refusals:
             has_passed = outages.got_through(field("outcome"), field("code"), is_target)
             is_mapping = field("purpose") == int(Purpose.MAP)
             hops = originals(saved["hops"].filter(~has_passed & is_mapping))
-            since = outdated_ids(saved["outdated"], len(context.job.targets))
-            is_current = to_numpy(hops["id"]) > since[to_numpy(hops["prefix"])]
+            is_current = ~Outdated(saved, len(context.job.targets)).covers(hops)
             for sent in sent_in(hops.filter(is_current)):
                 self._firsts.setdefault((sent.prefix, sent.responder), sent)
 
