@@ -1,9 +1,12 @@
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from hopfleet.coordinator import render
+from hopfleet.coordinator.forecast import forecast, work_ratio
 from hopfleet.coordinator.tallies import Tallies
 from hopfleet.core.status import FleetStatus
+from hopfleet.maps.course import course_of
 from tests.coordinator.test_rounds import PROBING, shard, status_from
 from tests.support.maps import Sketch
 
@@ -37,6 +40,41 @@ def test_a_round_is_expected_to_take_as_long_as_the_last_while_it_is_like_that(t
     assert end(0.5, 1400.0) == 2600.0
     assert end(0.01, 1005.0, targets=20) is end(0.01, 1005.0, partial=True) is None
     assert end(0.99, 1510.0) is None
+
+
+def quick_then_slow(paused_s=0):
+    """2,000 probes in 100 s, and then a tail of 400 s."""
+    seconds = np.r_[0:100, 130:500:30].astype(float)
+    probes = np.where(seconds < 100, 20, 1)
+    return course_of(seconds + paused_s * (seconds > 50), probes, 0, 500 + paused_s)
+
+
+def test_the_end_moves_by_as_much_as_a_round_is_behind_the_last_ones_course(tmp_path):
+    def end(probes, now):
+        shards = [replace(shard(0.5, number=n), probes=probes // 2) for n in range(2)]
+        return status_from(shards, now, replace(PROBING, manifest=last)).expected_end
+
+    last = Sketch().build(tmp_path).manifest
+    last = replace(last, targets=200, probes=2013, partial=False, course=quick_then_slow())
+    assert end(1000, 1050.0) == end(2000, 1100.0) == end(2030, 1450.0) == 1500.0
+    assert end(1000, 1250.0) == pytest.approx(1700, abs=5)
+    assert end(1600, 1040.0) == pytest.approx(1460, abs=5)
+    assert end(2000, 1600.0) > 1600
+
+
+def test_a_dry_run_leaves_out_the_last_rounds_pause(tmp_path):
+    last = (sketch := Sketch()).build(tmp_path)
+    last.manifest = replace(last.manifest, started=0, finished=4100, course=quick_then_slow(3600))
+    assert 500 <= forecast(last, sketch.job).round_s <= 560
+
+
+def test_and_counts_what_a_cancelled_round_left_undone(tmp_path):
+    last = replace(Sketch().build(tmp_path).manifest, targets=1000, traced=250, probes=10_000)
+    assert (work_ratio(last, 1000), work_ratio(replace(last, cancelled=True), 1000)) == (1, 4)
+
+
+def test_results_without_a_time_give_no_course():
+    assert course_of(np.array([np.nan]), np.array([7]), 0, 60) == ()
 
 
 def test_progress_that_stands_still_says_why():

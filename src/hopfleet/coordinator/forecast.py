@@ -18,8 +18,9 @@ PROBES_PER_TARGET = 50
 
 def work_ratio(last: Manifest, targets: int) -> float:
     """The probes of a round with so many targets, as a multiple of the last round's."""
-    share = min(1.0, PROBES_PER_TARGET * last.targets / max(1, last.probes))
-    return 1 + share * (targets / max(1, last.targets) - 1)
+    done = max(1, last.traced if last.cancelled else last.targets)
+    share = min(1.0, PROBES_PER_TARGET * done / max(1, last.probes))
+    return 1 + share * (targets / done - 1)
 
 
 def forecast(last: Map, job: Job) -> Forecast:
@@ -35,7 +36,7 @@ def forecast(last: Map, job: Job) -> Forecast:
     before = replies / _rates(last, last.inventory, last.settings.budget) / last.settings.share
     rates = _rates(last, job.inventory, job.settings.budget)
     needed = replies * scale / rates / job.settings.share
-    rest_s = max(0.0, manifest.finished - manifest.started - before.max(initial=0.0))
+    rest_s = max(0.0, manifest.working_s - before.max(initial=0.0))
     round_s = float(needed.max(initial=0.0) + rest_s)
     hottest = np.argsort(-needed)[: min(MAX_ROUTERS, np.count_nonzero(needed))]
     return Forecast(

@@ -2,6 +2,8 @@
 
 from collections.abc import Mapping, Sequence
 
+import numpy as np
+
 from hopfleet.coordinator.state import Round, Tally
 from hopfleet.core.reports import ShardStatus
 from hopfleet.maps.manifest import Manifest
@@ -12,6 +14,7 @@ MIN_PROGRESS = 0.25  # below this, the pace so far says little about the end
 # says nothing of that, so it gives no end that would rest on the last tenth, or minute.
 MAX_PROGRESS, MIN_LEFT_S = 0.9, 60.0
 SETBACK = 0.01  # in a shard's progress, as after a takeover or a route change
+ABOUT = 0.03  # by which the probes of two like rounds differ
 UNLIKE = 2.0  # a factor in size or pace, from which on the last round is no guide
 
 
@@ -43,16 +46,27 @@ def length_by_pace(round: Round, tallies: Mapping[int, Tally], now: float) -> fl
 def expected_end(
     round: Round, tallies: Mapping[int, Tally], last: Manifest | None, now: float
 ) -> float | None:
-    """By the length of the last round while this one is like it, or else by its own pace."""
-    length_s = length_by_pace(round, tallies, now)
-    if last and not last.partial:
-        targets, last_s = sum(t.targets for t in tallies.values()), last.finished - last.started
-        is_alike = _are_alike(targets, last.targets) and _are_alike(length_s or last_s, last_s)
-        if is_alike and now < round.started + last_s:
-            return round.started + last_s
+    """By the course of the last round while this one is like it, or else by its own pace."""
+    length_s, taken_s = length_by_pace(round, tallies, now), now - round.started
+    targets = sum(tally.targets for tally in tallies.values())
+    if last and not last.partial and _are_alike(targets, last.targets):
+        at_s = _place_in(last, sum(tally.probes for tally in tallies.values()), taken_s)
+        expected_s = taken_s + last.working_s - at_s
+        own_s = expected_s if last.course else length_s or expected_s
+        if at_s < last.working_s and _are_alike(own_s, last.working_s):
+            return round.started + expected_s
     if not length_s or _slowest(round, tallies) > MAX_PROGRESS:
         return None
     return end if (end := round.started + length_s) >= now + MIN_LEFT_S else None
+
+
+def _place_in(last: Manifest, probes: int, taken_s: float) -> float:
+    """When the last round had sent about so many. Its tail has few, so there the clock tells."""
+    if not last.course:
+        return taken_s
+    share, shares = probes / max(last.probes, 1), np.linspace(0, 1, 1 + len(last.course))
+    bounds = min(share - ABOUT, shares[-2]), share + ABOUT
+    return float(np.clip(taken_s, *np.interp(bounds, shares, (0, *last.course))))
 
 
 def _slowest(round: Round, tallies: Mapping[int, Tally]) -> float:

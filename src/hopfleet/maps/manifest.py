@@ -70,11 +70,18 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     checksum: int | None = None  # of the list of the other files' checksums, if there is one
     missing: Missing = Missing()
     cancelled_in_outage: bool | msgspec.UnsetType = msgspec.UNSET
+    # The seconds after which each equal part of the probes had been sent, without pauses. The last
+    # is the round's end.
+    course: tuple[float, ...] = ()
 
     def __post_init__(self) -> None:
         if not self.id:  # an earlier release's map, for which every reader derives the same one
             facts = repr((self.version, self.started, self.finished, self.checksum)).encode()
             msgspec.structs.force_setattr(self, "id", hashlib.sha256(facts).hexdigest()[:ID_DIGITS])
+
+    @property
+    def working_s(self) -> float:
+        return self.course[-1] if self.course else self.finished - self.started
 
     @property
     def is_baseline(self) -> bool:
