@@ -56,3 +56,37 @@ groups:
         for: 5m
         annotations:
           summary: "{{ $labels.router }} drops replies within its budget. Lower its rate in the inventory."
+      - alert: HopfleetIsNotMonitoring
+        # Remove this one if `monitor` is off.
+        expr: min(hopfleet_monitor_silent_seconds) > 60 and on () max(hopfleet_map_version) > 0
+        for: 5m
+        annotations:
+          summary: Nothing is watching the network, so a failure would raise no event.
+      - alert: HopfleetWebhookIsFailing
+        expr: min(hopfleet_webhook_waiting_events) > 0
+        for: 10m
+        annotations:
+          summary: The webhook is not taking events. The leader's log says why.
+  - name: network
+    rules:
+      - alert: LinkIsDown
+        expr: max(hopfleet_open_events{kind="link_down"}) > 0
+        annotations:
+          summary: "{{ $value }} of the latest map's links are down. `hopfleet events` names them."
+      - alert: WatchedPairIsUnreachable
+        expr: max by (vantage, prefix) (hopfleet_pair_reachable) == 0
+        for: 3m
+        annotations:
+          summary: "{{ $labels.vantage }} no longer reaches {{ $labels.prefix }}."
+      - alert: WatchedPairIsRerouted
+        expr: min by (vantage, prefix) (hopfleet_pair_path_changed) == 1
+        for: 3m
+        annotations:
+          summary: "{{ $labels.vantage }} to {{ $labels.prefix }} has left the mapped path."
+      - alert: WatchedPairIsSlow
+        expr: >-
+          min by (vantage, prefix) (hopfleet_pair_rtt_seconds)
+          > 0.01 + 1.5 * min by (vantage, prefix) (quantile_over_time(0.5, hopfleet_pair_rtt_seconds[6h]))
+        for: 5m
+        annotations:
+          summary: "The round trip from {{ $labels.vantage }} to {{ $labels.prefix }} has risen by half."

@@ -19,6 +19,7 @@ LAYERS = [
     {"shard"},
     {"planner", "budget"},
     {"aliases"},
+    {"events"},
     {"maps"},
     {"topology"},
     {"store"},

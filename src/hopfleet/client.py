@@ -37,8 +37,11 @@ from hopfleet.api.answers import (
     Versions,
 )
 from hopfleet.core.errors import HopfleetError, InputError
+from hopfleet.core.events import Event
 from hopfleet.core.staging import new_directory
 from hopfleet.core.status import FleetStatus
+from hopfleet.events.log import Page, Query
+from hopfleet.events.reading import read_events
 from hopfleet.maps import answers
 from hopfleet.maps.contents import check_files
 from hopfleet.maps.manifest import Manifest
@@ -53,6 +56,7 @@ Pairs: TypeAlias = Iterable[tuple[str, str]]
 _CHUNK_BYTES = 1 << 20
 _IN_PATHS = "/%:@!$&'()*+,;="  # RFC 3986, besides what is never quoted
 _STUDY = re.compile(r"/drain|[?&]exact=1")  # a question that goes through all paths
+_EVENTS_TIMEOUT_S = 20.0  # so that a frozen replica does not hold back the news for long
 _TRY_LATER = 408, 429  # from a proxy
 
 
@@ -221,6 +225,22 @@ class Client:
     def trace(self, vantage: str, target: str) -> LiveTrace:
         return self._call(LiveTrace, "/v1/traces", body=TraceRequest(vantage, target))
 
+    def events(
+        self, after: int = 0, since: float = 0.0, *, follow: bool = False
+    ) -> Iterator[Event]:
+        """Those with an id above `after` that were confirmed `since` a Unix time, oldest first.
+
+        With `follow`, it then yields each new one, for ever and through any outage.
+        """
+        return read_events(self.event_page, Query(after, since), follow=follow)
+
+    def event_page(self, query: Query, wait_s: float = 0.0) -> Page:
+        asked = urlencode(msgspec.structs.asdict(query) | {"wait": wait_s})
+        return self._call(Page, f"/v1/events?{asked}")
+
+    def event(self, id: int) -> Event:
+        return self._call(Event, f"/v1/events/{id}")
+
     def download(self, directory: Path, version: Version = None) -> int:
         """Copy one whole map into a new directory, which appears when complete."""
         with new_directory(directory) as root:
@@ -277,6 +297,8 @@ class Client:
                         connection.request(method, root + route, data, self._headers)
                         if _STUDY.search(route):
                             connection.sock.settimeout(self._timeout_s + STUDY_TIMEOUT_S)
+                        elif route.startswith("/v1/events"):
+                            connection.sock.settimeout(_EVENTS_TIMEOUT_S)
                         response = connection.getresponse()
                     with response:
                         self._accept(response, latest=route.startswith("/v1/maps/latest"))

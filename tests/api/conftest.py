@@ -1,4 +1,5 @@
 import asyncio
+import math
 import shutil
 import threading
 from contextlib import ExitStack, asynccontextmanager
@@ -10,11 +11,13 @@ from hopfleet.api.backend import SavedMaps
 from hopfleet.api.server import serving
 from hopfleet.core import addresses
 from hopfleet.core.errors import InputError
+from hopfleet.core.events import Monitoring, Reading
 from hopfleet.core.probes import Method, Outcome, Result
 from hopfleet.core.reports import RouterLoad
 from hopfleet.core.status import AgentStatus, FleetStatus, ReplicaStatus, RoundStatus
+from hopfleet.events.log import EventLog, Record
 from hopfleet.net.authority import make_credentials
-from tests.support.maps import Sketch, ip
+from tests.support.maps import Sketch, ip, prefix
 
 CHROMIUM = shutil.which("chromium") or shutil.which("chromium-browser")
 
@@ -28,6 +31,20 @@ class Fleet(SavedMaps):
         self.failure = None
         self.pins = 0
         self.time = 1.7e9
+        self.log = EventLog()
+
+    def report(self, *events):
+        self.log.apply(Record(self.log.news(events)))
+
+    async def events(self, query):
+        if self.failure:
+            raise self.failure
+        return self.log.page(query)
+
+    async def monitoring(self):
+        readings = [Reading("v0", prefix(0), self.time, False, True, (ip(1), None), 12.0)]
+        counts = {"totals": self.log.totals, "open": {}, "backlog": 2, "dropped": 0}
+        return Monitoring(silent_s=math.inf, readings=readings, **counts)
 
     async def versions(self):
         if self.failure:

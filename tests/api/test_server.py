@@ -14,7 +14,7 @@ import pytest
 from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
-from hopfleet.api import access, routes
+from hopfleet.api import access, event_routes, routes
 from hopfleet.api.backend import SavedMaps
 from hopfleet.api.history import MAX_SAMPLES, Recorder
 from hopfleet.api.library import Lane
@@ -23,6 +23,7 @@ from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.maps.manifest import read_manifest, write_manifest
 from hopfleet.net import Unavailable
 from hopfleet.net.tokens import Scope, token_file
+from tests.support.events import change
 from tests.support.maps import ip, prefix
 
 TRACE = json.dumps({"vantage": "v0", "target": "2001:db8:1::1"})
@@ -53,11 +54,13 @@ def test_latest_is_404_then_the_manifest_and_503_in_a_fault(url, fleet, maps):
         assert json.loads(response.body)["error"]
 
 
-def test_every_described_operation_answers_as_described(url, credentials):
+def test_every_described_operation_answers_as_described(url, fleet, credentials, monkeypatch):
+    monkeypatch.setattr(event_routes, "STREAM_S", 0)
+    fleet.report(change("a link", near=ip(1), far=ip(2)))
     description = json.loads(fetch(url, "/v1/openapi.json").body)
     assert len(description["paths"]) == len(routes.ROUTES)
     values = {"version": 2, "name": "manifest.json", "vantage": "v0", "target": prefix(0)}
-    values |= {"router": ip(2), "near": ip(1), "far": ip(2), "asn": 64500}
+    values |= {"router": ip(2), "near": ip(1), "far": ip(2), "asn": 64500, "id": 1}
     pairs, drained = {"pairs": [["v0", prefix(1)]]}, {"routers": [ip(2)], "links": [[ip(2), ip(7)]]}
     for path, operations in description["paths"].items():
         ((method, operation),) = operations.items()

@@ -1,15 +1,17 @@
 """What the API needs from whatever it serves."""
 
 import asyncio
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import AbstractAsyncContextManager, asynccontextmanager
 from pathlib import Path
 from typing import Protocol
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.errors import InputError
+from hopfleet.core.events import Monitoring
 from hopfleet.core.probes import Result
 from hopfleet.core.status import FleetStatus
+from hopfleet.events.log import EventLog, Page, Query
 from hopfleet.maps.manifest import Manifest, holds, latest_of, read_manifest
 from hopfleet.store import KeptMaps
 
@@ -38,8 +40,19 @@ class Backend(Protocol):
     async def trace(self, vantage: str, target: Address) -> list[Result]:
         """A live traceroute under the fleet's leases."""
 
+    async def events(self, query: Query) -> Page: ...
+
+    async def monitoring(self) -> Monitoring | None:
+        """None when there is no fleet, or no leader."""
+
 
 class _NoFleet:
+    async def events(self, query: Query) -> Page:
+        return Page()
+
+    async def monitoring(self) -> None:
+        return None
+
     async def status(self) -> None:
         return None
 
@@ -97,8 +110,11 @@ def latest_kept(kept: KeptMaps) -> Manifest | None:
 class SavedState(_NoFleet):
     """All the maps in a state directory, and those that later rounds add to it."""
 
-    def __init__(self, kept: KeptMaps) -> None:
-        self._kept = kept
+    def __init__(self, kept: KeptMaps, events: Callable[[], EventLog] = EventLog) -> None:
+        self._kept, self._events = kept, events
+
+    async def events(self, query: Query) -> Page:
+        return (await asyncio.to_thread(self._events)).page(query)
 
     async def latest(self) -> Manifest | None:
         return await asyncio.to_thread(latest_kept, self._kept)

@@ -9,6 +9,7 @@ import msgspec
 from aiohttp import web
 
 from hopfleet.api.backend import Backend
+from hopfleet.api.feed import Feed
 from hopfleet.api.history import Recorder
 from hopfleet.api.library import Library
 from hopfleet.core.errors import InputError
@@ -28,6 +29,7 @@ class Call:
     backend: Backend
     library: Library
     recorder: Recorder
+    feed: Feed
     answered_from: int | None = None  # a map's version
     map_id: str = ""
 

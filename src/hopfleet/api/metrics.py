@@ -1,11 +1,12 @@
-"""A status and a manifest as Prometheus metrics."""
+"""A status, a manifest and what monitoring has found, as Prometheus metrics."""
 
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 
 from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
+from hopfleet.core.events import Kind, Monitoring, Reading
 from hopfleet.core.status import FleetStatus, RoundStatus
 from hopfleet.maps.manifest import Manifest
 
@@ -16,6 +17,7 @@ CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 class Metrics:
     status: FleetStatus | None
     manifest: Manifest | None
+    monitoring: Monitoring | None = None
 
     def render(self) -> bytes:
         return generate_latest(self)
@@ -23,6 +25,9 @@ class Metrics:
     def collect(self) -> Iterable[Metric]:
         if self.manifest:
             yield from _map(self.manifest)
+        if self.monitoring:
+            yield from _events(self.monitoring)
+            yield from _pairs(self.monitoring.readings)
         if self.status:
             yield from _fleet(self.status)
             if self.status.round:
@@ -53,6 +58,35 @@ def _map(map_: Manifest) -> Iterator[Metric]:
     if map_.estimate:
         accuracy = map_.estimate.path_accuracy.value
         yield _gauge("map_path_accuracy_ratio", "Its own estimate of right paths.", accuracy)
+
+
+def _events(seen: Monitoring) -> Iterator[Metric]:
+    totals = CounterMetricFamily("hopfleet_events", "Changes of the network.", labels=["kind"])
+    for kind in Kind:
+        totals.add_metric([kind], seen.totals.get(kind, 0))
+    yield totals
+    still_open = {str(kind): seen.open.get(kind, 0) for kind in Kind}
+    yield _family(
+        "open_events", "Changes since the latest map that still hold.", "kind", still_open
+    )
+    yield _gauge("monitor_silent_seconds", "Since the monitor last reported.", seen.silent_s)
+    yield _gauge("webhook_waiting_events", "Events that the webhook has yet to take.", seen.backlog)
+    yield CounterMetricFamily("hopfleet_webhook_dropped_events", "From its queue.", seen.dropped)
+
+
+def _pairs(readings: list[Reading]) -> Iterator[Metric]:
+    def family(name: str, meaning: str, value_of: Callable[[Reading], float | None]) -> Metric:
+        made = GaugeMetricFamily(f"hopfleet_pair_{name}", meaning, labels=["vantage", "prefix"])
+        for reading in readings:
+            if (value := value_of(reading)) is not None:
+                made.add_metric([reading.vantage, reading.prefix], value)
+        return made
+
+    yield family("reachable", "Whether a watched pair gets as far as mapped.", lambda r: r.reached)
+    yield family("path_changed", "Whether it has left the mapped path.", lambda r: not r.as_mapped)
+    yield family("hops", "The length of its path.", lambda r: len(r.hops))
+    yield family("rtt_seconds", "To its farthest responder.", lambda r: r.rtt_ms and r.rtt_ms / 1e3)
+    yield family("traced_timestamp_seconds", "When it was last traced.", lambda r: r.time)
 
 
 def _fleet(status: FleetStatus) -> Iterator[Metric]:

@@ -14,7 +14,7 @@ from aiohttp import web
 from aiohttp.abc import AbstractStreamWriter
 from msgspec import Meta
 
-from hopfleet.api import answers, metrics
+from hopfleet.api import answers, event_routes, metrics
 from hopfleet.api.answers import STUDY_TIMEOUT_S
 from hopfleet.api.calls import Call, Routes
 from hopfleet.api.library import LOOKUP_TIMEOUT_S
@@ -23,6 +23,7 @@ from hopfleet.core import addresses
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Router, Vantage
 from hopfleet.core.status import FleetStatus
+from hopfleet.events.touching import with_events
 from hopfleet.inputs import parse_pairs
 from hopfleet.inputs.fields import MAX_ASN
 from hopfleet.inputs.targets import UNROUTABLE
@@ -57,6 +58,7 @@ from hopfleet.maps.reader import Map
 MAX_ROWS = 10_000
 MAX_DOWNLOAD_S = 3600.0  # or a stalled reader would keep its map from being pruned for good
 
+HEALTH = "/healthz"
 _MAP = "/v1/maps/{version:latest|[0-9]{1,12}|[0-9a-f]{32}}"
 
 Limit: TypeAlias = Annotated[int, Meta(ge=0, le=MAX_ROWS, description="The most rows in a list.")]
@@ -71,7 +73,7 @@ Since: TypeAlias = Annotated[
 ]
 
 
-ROUTES = Routes()
+ROUTES = Routes(event_routes.ROUTES)
 route = ROUTES.add
 
 
@@ -155,7 +157,13 @@ async def path(
     explain: Annotated[bool, Meta(description="Add the replies behind each hop.")] = False,
 ) -> DetailedRoute:
     """The path from a vantage to the longest target that covers an address."""
-    return await call.ask(detailed_route, vantage, target, explain)
+    events = await call.feed.known()
+
+    def question(map_: Map) -> DetailedRoute:
+        found = detailed_route(map_, vantage, target, explain)
+        return with_events(found, events, map_.manifest.started)
+
+    return await call.ask(question)
 
 
 @route(f"{_MAP}/paths", method="POST")
@@ -346,8 +354,15 @@ async def trace(call: Call, body: answers.TraceRequest) -> answers.LiveTrace:
     return live_trace(body.vantage, target, await call.backend.trace(body.vantage, target))
 
 
+@route(HEALTH)
+async def health(call: Call) -> web.Response:
+    """200 while this process serves, whatever the state of the fleet. It needs no token."""
+    return web.Response(text="ok\n")
+
+
 @route("/metrics", timeout_s=2 * LOOKUP_TIMEOUT_S)
 async def prometheus(call: Call) -> web.Response:
     """Metrics in Prometheus's text format."""
-    body = metrics.Metrics(await call.backend.status(), await call.backend.latest()).render()
+    facts = call.backend.status(), call.backend.latest(), call.backend.monitoring()
+    body = await asyncio.to_thread(metrics.Metrics(*await asyncio.gather(*facts)).render)
     return web.Response(body=body, headers={"Content-Type": metrics.CONTENT_TYPE})

@@ -17,9 +17,10 @@ from hopfleet.api.answers import ID_HEADER, VERSION_HEADER, Problem
 from hopfleet.api.backend import Backend
 from hopfleet.api.calls import Call, Route
 from hopfleet.api.connections import IDLE_S, IdleConnections
+from hopfleet.api.feed import Feed
 from hopfleet.api.history import SAMPLE_S, Recorder
 from hopfleet.api.library import LOOKUP_TIMEOUT_S, Library
-from hopfleet.api.routes import ROUTES
+from hopfleet.api.routes import HEALTH, ROUTES
 from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.maps.checksums import Damaged
 from hopfleet.net import join_address, split_address
@@ -73,7 +74,7 @@ async def serving(
 class _Server:
     def __init__(self, backend: Backend, access: Access) -> None:
         self.backend, self.access = backend, access
-        self.library, self.recorder = Library(backend), Recorder()
+        self.library, self.recorder, self.feed = Library(backend), Recorder(), Feed(backend)
         self.idle = IdleConnections()
         self._questions: set[web.AbstractRoute] = set()
 
@@ -107,13 +108,14 @@ class _Server:
         self.idle.answering(request)
         try:
             is_question = request.match_info.route in self._questions
-            self.access.check(request, reading=is_question or request.method in ("GET", "HEAD"))
+            if request.path != HEALTH:
+                self.access.check(request, is_question or request.method in ("GET", "HEAD"))
             return await handler(request)
         except _PROBLEMS as error:
             return _problem(error)
 
     async def _answer(self, route: Route, request: web.Request) -> web.StreamResponse:
-        call = Call(request, self.backend, self.library, self.recorder)
+        call = Call(request, self.backend, self.library, self.recorder, self.feed)
         try:
             async with asyncio.timeout(route.timeout_s):
                 answer = await route.handler(call, **await route.arguments(request))

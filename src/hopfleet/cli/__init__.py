@@ -7,7 +7,18 @@ from typing import Annotated
 
 import typer
 
-from hopfleet.cli import credentials, demo, fleet, lab, maps, operate, panel, serve, simulate
+from hopfleet.cli import (
+    credentials,
+    demo,
+    events,
+    fleet,
+    lab,
+    maps,
+    operate,
+    panel,
+    serve,
+    simulate,
+)
 from hopfleet.core.errors import InputError, complaint
 
 app = typer.Typer(
@@ -53,5 +64,5 @@ def main() -> None:
 
 
 # In the order in which --help lists them
-for family in demo, fleet, operate, credentials, maps, serve, simulate, panel, lab:
+for family in demo, fleet, operate, events, credentials, maps, serve, simulate, panel, lab:
     app.add_typer(family.app)

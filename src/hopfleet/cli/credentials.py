@@ -31,7 +31,7 @@ def credentials(
     make_credentials(directory, agents, host or ())
     print(
         f"Credentials are in {directory}. Copy to\n"
-        "  each replica    coordinator.pem, etcd.pem, etcd-trust.pem, api.token\n"
+        "  each replica    coordinator.pem, etcd.pem, etcd-trust.pem, api.token, webhook.secret\n"
         f"  each agent      agents/NAME.pem ({len(list(directory.glob('agents/*.pem')))} there)\n"
         "  each operator   operator.pem, api.token\n"
         "  each reader     ca.pem, read.token (Prometheus too)\n"

@@ -67,6 +67,12 @@ def map_(
         str | None, typer.Option(metavar="HOST:PORT", help="Serve the HTTP API and the web page.")
     ] = None,
     keep_maps: Annotated[int, typer.Option(min=2, help="How many maps --state keeps.")] = 4,
+    stay: Annotated[
+        bool, typer.Option("--stay", help="Then go on monitoring and serving, until stopped.")
+    ] = False,
+    webhook: Annotated[
+        str | None, typer.Option(metavar="URL", help="With --stay: where to post events.")
+    ] = None,
     receipts: Receipts = None,
     real_network: RealNetwork = False,
     dry_run: Annotated[
@@ -81,19 +87,21 @@ def map_(
 
     from hopfleet.cli.progress import ProgressLine
     from hopfleet.coordinator import render
-    from hopfleet.coordinator.config import JobFiles
+    from hopfleet.coordinator.config import JobFiles, checked_url
     from hopfleet.coordinator.forecast import forecast
     from hopfleet.fleet.one_round import Order, map_once
-    from hopfleet.maps.manifest import MANIFEST
+    from hopfleet.maps.manifest import MANIFEST, Manifest
     from hopfleet.maps.reader import Map
 
+    if webhook and not stay:
+        raise InputError("--webhook goes with --stay: only a fleet that monitors has events")
     files = {"targets": targets, "vantages": vantages, "routers": routers}
     files |= {"blocklist": only_one(blocklist, "--blocklist"), "watch": watch, "origins": origins}
     for path in files.values():
         if path and path.exists() and not path.is_file():
             raise InputError(f"{path} is not a regular file, which a failover could read again")
     numbers = {"rate": rate, "burst": burst, "share": share, "shards": shards}
-    probing = {"protocol": protocol, "packet_too_big": packet_too_big}
+    probing = {"protocol": protocol, "packet_too_big": packet_too_big, "monitor": stay}
     try:
         job = msgspec.convert({**files, **numbers, **probing}, JobFiles)
     except msgspec.ValidationError as error:
@@ -113,17 +121,26 @@ def map_(
         receipts=receipts,
         real_network=real_network,
         keep_maps=keep_maps,
+        stay=stay,
+        webhook=checked_url(webhook, "--webhook"),
     )
     line = ProgressLine()
+
+    def announce(map: Manifest) -> None:
+        line.erase()
+        if map.is_empty:
+            return print(f"Round {map.version} traced nothing: {map.missing}.", flush=True)
+        print(
+            f"Map {map.version} is in {out}: {map.traced:,} of {map.targets:,} targets traced, "
+            f"{map.links:,} linked address pairs, {map.probes:,} probes."
+        )
+        if map.missing.by_outage:
+            print(f"It is partial: {map.missing}.")
+        if stay:
+            print(f"Monitoring until Ctrl-C: hopfleet events --follow --state {state}", flush=True)
+
     # Not under a program that takes the output, and may show the progress itself.
-    map = map_once(order, line.follow if sys.stdout.isatty() else None)
-    line.erase()
-    print(
-        f"Map {map.version} is in {out}: {map.traced:,} of {map.targets:,} targets traced, "
-        f"{map.links:,} linked address pairs, {map.probes:,} probes."
-    )
-    if map.missing.by_outage:
-        print(f"It is partial: {map.missing}.")
+    map_once(order, announce, line.follow if sys.stdout.isatty() else None)
 
 
 @app.command()

@@ -49,6 +49,9 @@ def path(
     as_json: AsJson = False,
 ) -> None:
     """Show the path from a vantage to an address. With --pairs, show one for each pair."""
+    from hopfleet.events.log import MAX_KEPT, Query
+    from hopfleet.events.render import since_mapped
+    from hopfleet.events.touching import with_events
     from hopfleet.maps import render
     from hopfleet.maps.answers import Route
     from hopfleet.maps.explain import detailed_route
@@ -66,7 +69,9 @@ def path(
         else:
             map_ = source.open(lazy=True)
             answers = [detailed_route(map_, name, target, explain) for name in vantage]
-        show(answers, as_json, lambda route: render.detailed_route(route, explain))
+            events, began = source.event_page(Query(limit=MAX_KEPT)).events, map_.manifest.started
+            answers = [with_events(route, events, began) for route in answers]
+        show(answers, as_json, lambda it: [*render.detailed_route(it, explain), *since_mapped(it)])
     else:
         raise InputError("give either --vantage NAME ADDRESS [--explain], or --pairs FILE")
 

@@ -1,5 +1,6 @@
 """`hopfleet serve`."""
 
+from functools import partial
 from typing import Annotated
 
 import typer
@@ -23,10 +24,14 @@ def serve(
 
     from hopfleet.api.backend import SavedMaps, SavedState
     from hopfleet.api.server import serving
-    from hopfleet.coordinator.config import kept_maps
+    from hopfleet.coordinator.config import kept_events, kept_maps
 
     require_one_source(maps, state)
-    backend = SavedState(kept_maps(state)) if state else SavedMaps(maps or ())
+    backend = (
+        SavedState(kept_maps(state), partial(kept_events, state))
+        if state
+        else SavedMaps(maps or ())
+    )
 
     async def run() -> None:
         await backend.latest()  # checking it can take longer than a request for it may

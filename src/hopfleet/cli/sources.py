@@ -14,6 +14,7 @@ from hopfleet.core.errors import InputError
 
 if TYPE_CHECKING:
     from hopfleet.client import Client
+    from hopfleet.events.log import Page, Query
     from hopfleet.maps.reader import Map
     from hopfleet.store import KeptMaps
 
@@ -104,6 +105,18 @@ class Source:
 
         latest = None if self.number else latest_kept(self.kept)
         return self.kept.directory(latest.version if latest else self.number or 0)
+
+    def event_page(self, query: "Query", wait_s: float = 0.0) -> "Page":
+        """A map's directory has none."""
+        from hopfleet.events.log import Page
+
+        if self.client:
+            return self.client.event_page(query, wait_s)
+        if not self.state:
+            return Page()
+        from hopfleet.coordinator.config import kept_events
+
+        return kept_events(self.state).page(query)
 
     def open(self, lazy: bool = False) -> "Map":
         from hopfleet.maps.reader import Map

@@ -8,19 +8,21 @@ from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
-from hopfleet.coordinator import calls
+from hopfleet.coordinator import calls, reporting
 from hopfleet.coordinator.catalogue import Catalogue
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.state import LEADER
 from hopfleet.coordinator.status import gather_status
-from hopfleet.coordinator.view import View
+from hopfleet.coordinator.view import ASK_TIMEOUT_S, View
 from hopfleet.core import addresses
 from hopfleet.core.bookings import TRACE_TIMEOUT_S
 from hopfleet.core.errors import InputError
+from hopfleet.core.events import Monitoring
 from hopfleet.core.probes import Result
 from hopfleet.core.status import FleetStatus
+from hopfleet.events.log import Page, Query
 from hopfleet.maps.manifest import Manifest
-from hopfleet.net import Refused, Unavailable
+from hopfleet.net import Refused, RpcError, Unavailable
 
 START_S = 15.0
 RETRY_S = 0.05
@@ -60,6 +62,15 @@ class FleetBackend:
 
     async def status(self) -> FleetStatus:
         return await gather_status(self._view)
+
+    async def events(self, query: Query) -> Page:
+        return await reporting.ask_leader(self._view, reporting.READ, query)
+
+    async def monitoring(self) -> Monitoring | None:
+        with suppress(RpcError, TimeoutError):
+            async with asyncio.timeout(ASK_TIMEOUT_S):
+                return await reporting.ask_leader(self._view, reporting.MONITORING, None)
+        return None
 
     async def trace(self, vantage: str, target: addresses.Address) -> list[Result]:
         await _patiently(self._ask_for_workers)

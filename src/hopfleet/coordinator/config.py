@@ -2,8 +2,10 @@
 
 import dataclasses
 import os
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated, Literal
+from urllib.parse import urlsplit
 
 import msgspec
 import psutil
@@ -14,11 +16,13 @@ from hopfleet.control.embedded import EmbeddedStore
 from hopfleet.control.store import ControlStore
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Budget, Job, Schedule, Settings, Vantage
+from hopfleet.events.log import EventLog
 from hopfleet.inputs import load_job, read_vantages
 from hopfleet.net import TlsNetwork, coordinator_file, join_address, split_address
 from hopfleet.net.identity import etcd_file
 from hopfleet.shard.shard import shard_count
 from hopfleet.store import KeptMaps, Store
+from hopfleet.store.chain import kept_chain
 
 MAX_SHARDS = 64
 MAX_REPLICAS = 7
@@ -46,6 +50,7 @@ class JobFiles(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     share: Annotated[float, Meta(gt=0, le=1)] = _DEFAULTS.share
     protocol: Literal["udp", "icmp", "tcp"] = _DEFAULTS.protocol
     packet_too_big: bool = _DEFAULTS.packet_too_big
+    monitor: bool = _DEFAULTS.monitor
     shards: Annotated[int, Meta(ge=1, le=MAX_SHARDS)] | None = None
 
     def load(self) -> Job:
@@ -54,6 +59,7 @@ class JobFiles(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
             share=self.share,
             protocol=self.protocol,
             packet_too_big=self.packet_too_big,
+            monitor=self.monitor,
         )
         files = self.targets, self.vantages, self.routers, self.blocklist
         job = load_job(*files, settings, self.watch, self.origins)
@@ -83,6 +89,8 @@ class Config(msgspec.Struct, frozen=True, kw_only=True):
     keep_maps: int
     every_s: float = 0.0  # between the starts of rounds; 0 for only on request
     only_round: int | None = None  # publish this round, and then do nothing more
+    stay: bool = False  # but for monitoring, live traces, and rounds on request
+    webhook: str | None = None  # the URL to which events are posted
     run: str = ""  # tells one `hopfleet map` on a state from the next
     source: Path | None = None  # the file that this was read from
 
@@ -138,9 +146,29 @@ class Config(msgspec.Struct, frozen=True, kw_only=True):
 
 def kept_maps(data: Path) -> KeptMaps:
     """Those of every replica whose directory is in `data`."""
+    return KeptMaps(_stores(data))
+
+
+def kept_events(data: Path) -> EventLog:
+    """The same, whether or not the fleet runs."""
+    replicas = [each for each in _stores(data) if not each.parent.name.endswith(API_SUFFIX)]
+    return EventLog.replayed(kept_chain(replicas))
+
+
+def _stores(data: Path) -> list[Path]:
     if not (stores := sorted(data.glob(f"*/{_STORE}"))):
         raise InputError(f"{data} is not a fleet's state directory")
-    return KeptMaps(stores)
+    return stores
+
+
+def checked_url(url: str | None, place: str) -> str | None:
+    with suppress(ValueError):
+        parts = urlsplit(url or "")
+        if url is None or (
+            parts.scheme in ("http", "https") and parts.hostname and parts.port != 0
+        ):
+            return url
+    raise InputError(f"{place} is not an http or https URL")
 
 
 class _ReplicaTable(msgspec.Struct, forbid_unknown_fields=True):
@@ -166,6 +194,7 @@ class _File(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     control: Literal["embedded", "etcd"] = "etcd"
     every_hours: Annotated[float, Meta(ge=0, le=24 * 366)] = 6.0
     keep_maps: Annotated[int, Meta(ge=2)] = 28
+    webhook: str | None = None
     job: JobFiles
     replica: Annotated[list[_ReplicaTable], Meta(min_length=1, max_length=MAX_REPLICAS)]
 
@@ -195,5 +224,6 @@ def read_config(path: Path) -> Config:
         job=file.job,
         keep_maps=file.keep_maps,
         every_s=file.every_hours * 3600,
+        webhook=checked_url(file.webhook, f"{path}: `webhook`"),
         source=path,
     )

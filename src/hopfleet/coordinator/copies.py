@@ -25,7 +25,10 @@ from hopfleet.inputs import RULES
 MAX_PAST = 10_000
 FILES = "targets", "vantages", "routers", "blocklist", "watch", "origins"
 # Whether an edit of these loses anything can be told from their contents.
-RESTRAINTS = frozenset({"blocklist", "routers", "rate", "burst", "share", "packet_too_big"})
+RESTRAINTS = frozenset(
+    {"blocklist", "routers", "rate", "burst", "share", "packet_too_big", "monitor"}
+)
+_NEWER: Parts = {"monitor": False}  # than some stored inputs, which lack them
 
 _TENANCY = "since"  # an empty file in a replica's directory
 
@@ -92,7 +95,7 @@ def fingerprint(parts: Parts) -> str:
     """Of the settings and the files' contents, wherever they lie. Empty without files."""
     if FILES[0] not in parts:
         return ""
-    job = dict(parts)
+    job = dict(item for item in parts.items() if item not in _NEWER.items())
     schedule = {name: job.pop(name) for name in Schedule.__struct_fields__}
     return hashlib.sha256(msgspec.json.encode([job, schedule])).hexdigest()
 
@@ -294,7 +297,8 @@ def _in_parts(standing: Standing, copies: Mapping[str, Copy]) -> Standing:
     """Earlier releases stored only fingerprints. A copy that matches one supplies its parts."""
     known = {fingerprint(copy.parts): copy.parts for copy in copies.values()}
     parts = standing.parts or (standing.fingerprint and known.get(standing.fingerprint)) or {}
-    seen, past = dict(standing.seen), list(standing.past)
+    parts, past = parts and _NEWER | parts, list(standing.past)
+    seen = {name: replace(each, parts=_NEWER | each.parts) for name, each in standing.seen.items()}
     for name in sorted(standing.copies.keys() & copies.keys() - seen.keys()):
         if standing.copies[name] == fingerprint(held := copies[name].parts):
             seen[name] = replace(copies[name], tenancy=0)

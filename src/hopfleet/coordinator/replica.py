@@ -18,6 +18,7 @@ from hopfleet.coordinator.blocklists import Blocklists, read_blocks
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.copies import look
 from hopfleet.coordinator.detours import Junction
+from hopfleet.coordinator.events import EventWriter, mount_events
 from hopfleet.coordinator.fitness import ANSWER_S, FAR_S, Fitness
 from hopfleet.coordinator.leader import Leader
 from hopfleet.coordinator.processes import Died, ForkServer, Process
@@ -56,6 +57,7 @@ class Note(msgspec.Struct):
     map_dir: str | None  # where this replica holds the map of `only_round`
     bad_input: str | None
     failing: str | None  # why one of its children keeps failing
+    map_version: int = 0  # of the one in `map_dir`
 
 
 async def run_replica(
@@ -77,7 +79,9 @@ class _Replica:
         self._has_member = False
         self._fitness = Fitness(self._view)
         self._leader: Leader | None = None
+        self._events: EventWriter | None = None
         self._map_dir: str | None = None
+        self._map_version = 0
         self._looking: asyncio.Future[Copy] | None = None
         self._looker = ThreadPoolExecutor(1)  # a disk that hangs takes up the shared threads
         self._roster = Roster(config, name, self._view.network, Basis.ADMITTED)
@@ -91,6 +95,7 @@ class _Replica:
         relay.mount(server)
         Blocklists(view, partial(self._aside, "blocklist", read_blocks)).mount(server)
         Junction(view.network, self._config.addresses).mount(server)
+        mount_events(server, view, lambda: self._events)
         server.handle(calls.HEALTH, lambda *_: self._health())
         server.handle(calls.SHOWN, self._note_shown)
         server.handle(calls.COPY, lambda *_: self._copy())
@@ -251,12 +256,14 @@ class _Replica:
             raise HopfleetError(self._fitness.flaw)
 
         log.info("leading in epoch %d", tenure.epoch)
-        self._leader = Leader(self._view, tenure, self._children)
+        self._leader = leader = Leader(self._view, tenure, self._children)
+        chain = self._view.store.events(tenure.epoch)
+        self._events = EventWriter(self._config, chain, lambda: leader.leads)
         try:
-            await together([self._leader.run(), keep(), stay_fit()])
+            await together([leader.run(), self._events.run(), keep(), stay_fit()])
         except (HopfleetError, OSError) as error:
             log.warning("no longer the leader: %s", error)
-        self._leader = None
+        self._leader = self._events = None
         if not tenure.lost:
             await tenure.release(live_until=0.0)  # a leader grants nothing
             await asyncio.sleep(TERM_S)  # so that another replica takes over, if there is one
@@ -317,18 +324,25 @@ class _Replica:
     async def _hold_final_map(self) -> None:
         if (version := self._config.only_round) is None:
             return
+        await self._until_made(version)
+        while True:  # a fleet that stays may be told to run more rounds
+            version = self._view.state.last_published
+            async with self._view.store.open_map(version) as directory:
+                self._map_dir, self._map_version = str(directory), version
+                await self._until_made(version + 1)
+
+    async def _until_made(self, version: int) -> None:
         while not self._view.state.has_made(version):
             await asyncio.sleep(GLANCE_S)
-        async with self._view.store.open_map(self._view.state.last_published) as directory:
-            self._map_dir = str(directory)
-            await asyncio.Event().wait()
 
     async def _keep_telling(self, tell: Callable[[Note], None]) -> NoReturn:
         children, told, repeat_at = self._children, None, 0.0
         while True:
             problem = self._view.state.problem
             failing = children.failing or self._view.state.failure
-            note = Note(self._name, children.listing(), self._map_dir, problem, failing)
+            note = Note(
+                self._name, children.listing(), self._map_dir, problem, failing, self._map_version
+            )
             if note != told or time.monotonic() >= repeat_at:
                 tell(note)
                 told, repeat_at = note, time.monotonic() + REPEAT_S

@@ -64,9 +64,9 @@ class View:
 
     @property
     def duty(self) -> Duty | None:
-        """A fleet that runs only one round keeps no workers for live traces after it."""
-        duty = self.state.duty
-        return None if duty and duty.standby and self.config.only_round else duty
+        """A fleet that stops after one round keeps no workers for live traces."""
+        duty, stops = self.state.duty, self.config.only_round and not self.config.stay
+        return None if duty and duty.standby and stops else duty
 
     def shards(self) -> list[Seat | None]:
         if (duty := self.duty) is None:

@@ -88,3 +88,14 @@ class Sink(Protocol):
 
     async def report(self, events: Sequence[Event], readings: Sequence[Reading] = ()) -> None:
         """Return once a majority has the events, in this order. Repeats are harmless."""
+
+
+class Monitoring(msgspec.Struct, kw_only=True):
+    """What the metrics say about all this."""
+
+    silent_s: float  # since a monitor last reported to this leader; infinite if none has
+    totals: dict[Kind, int]  # of all events that were ever saved
+    open: dict[Kind, int]  # those since the latest map's round began
+    readings: list[Reading]
+    backlog: int  # of the webhook
+    dropped: int  # from that, untaken

@@ -25,6 +25,8 @@ def lifted(old: Job, new: Job) -> list[str]:
         lifts.append(f"raise share to {after.share:g}")
     if after.packet_too_big and not before.packet_too_big:
         lifts.append("turn packet_too_big on")
+    if after.monitor and not before.monitor:
+        lifts.append("turn monitor on")
     return lifts
 
 

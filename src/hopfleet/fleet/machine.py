@@ -10,11 +10,14 @@ from hopfleet.coordinator.roster import admit
 from hopfleet.fleet.services import replica_services
 from hopfleet.fleet.supervisor import Supervisor, exclusive
 from hopfleet.net.ports import check_free
+from hopfleet.net.tokens import webhook_key
 
 
 def run_coordinator(config: Config, name: str) -> NoReturn:
     replica = config.replica(name)
     network = config.network()  # so that bad credentials are one clear error
+    if config.webhook:
+        webhook_key(config.credentials)
     log_to_stderr(f"{name}.supervisor")
     if config.control == "etcd":
         check_etcd()

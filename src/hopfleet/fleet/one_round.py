@@ -1,11 +1,11 @@
-"""`hopfleet map`: start a fleet on this machine, publish one map, and stop it."""
+"""`hopfleet map`: start a fleet on this machine, publish one map, and stop it or stay."""
 
 import logging
 import os
 import secrets
 import shutil
 from collections.abc import Callable, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
@@ -47,6 +47,8 @@ class Order:
     receipts: Path | None
     real_network: bool
     keep_maps: int
+    stay: bool = False
+    webhook: str | None = None
 
 
 class _Record(msgspec.Struct):
@@ -59,8 +61,12 @@ class _Record(msgspec.Struct):
     made: Manifest | None = None  # the last map that was ready for --out
 
 
-def map_once(order: Order, watch: Callable[[Config], object] | None = None) -> Manifest:
-    """`watch` runs meanwhile, in a process of its own."""
+def map_once(
+    order: Order,
+    announce: Callable[[Manifest], None],
+    watch: Callable[[Config], object] | None = None,
+) -> None:
+    """`announce` gets each map that is in --out. `watch` runs in a process of its own."""
     vantages = read_vantages(order.job.vantages)
     _check(order, vantages)
     with ExitStack() as stack:
@@ -86,22 +92,34 @@ def map_once(order: Order, watch: Callable[[Config], object] | None = None) -> M
         )
         if watch:
             supervisor.add([Service("progress", "progress", lambda: watch(config))])
-        while True:
-            source = _await_map(supervisor)
-            try:
-                record.made = read_manifest(source)
-                _write_record(record_path, record)
-                deliver(source, order.out)
-                break
-            except (OSError, InputError):
-                if source.exists():
-                    raise
-                log.warning("the copy of the map in %s was lost", source)
-        record.delivered = record.made.version
-        _write_record(record_path, record)
-        if record.made.is_empty:
-            raise HopfleetError(f"round {record.delivered} traced nothing: {record.made.missing}")
-        return record.made
+        made = None
+        while made is None:
+            made = _hand_over(_await_map(supervisor), record, order)
+        if made.is_empty:
+            raise HopfleetError(f"round {made.version} traced nothing: {made.missing}")
+        announce(made)
+        with suppress(SystemExit):  # on a signal
+            while order.stay:
+                supervisor.check_room()
+                for note in supervisor.step():
+                    is_new = note.map_version > record.delivered
+                    if is_new and (made := _hand_over(Path(note.map_dir or ""), record, order)):
+                        announce(made)
+
+
+def _hand_over(source: Path, record: _Record, order: Order) -> Manifest | None:
+    try:
+        record.made = read_manifest(source)
+        _write_record(order.state / RECORD, record)
+        deliver(source, order.out)
+    except (OSError, InputError):
+        if source.exists():
+            raise
+        log.warning("the copy of the map in %s was lost", source)
+        return None
+    record.delivered = record.made.version
+    _write_record(order.state / RECORD, record)
+    return record.made
 
 
 def running_processes(state: Path) -> list[Process]:
@@ -180,6 +198,8 @@ def _configure(order: Order, round: int) -> Config:
         job=order.job,
         keep_maps=order.keep_maps,
         only_round=round,
+        stay=order.stay,
+        webhook=order.webhook,
         run=secrets.token_hex(8),
     )
 

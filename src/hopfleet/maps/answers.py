@@ -4,6 +4,8 @@ from typing import Literal, TypeAlias
 
 import msgspec
 
+from hopfleet.core.events import Event
+
 Evidence: TypeAlias = Literal["measured", "inferred", "silent", "unknown"]
 # Of a path since the last whole one. It is `absent` from a map without its vantage or prefix, and
 # `unknown` where a part of it is.
@@ -95,6 +97,7 @@ class DetailedRoute(msgspec.Struct):
     candidates: list[str] = []  # for it, where two readings fit
     slowest_hop: int | None = None  # the one whose link adds the most delay
     as_path: list[int] = []  # along the first address of each hop, and then the prefix's origin
+    events: list[Event] = []  # that have touched it since its round began; no part of the map
 
 
 class Link(msgspec.Struct):

@@ -3,6 +3,7 @@
 import ipaddress
 import re
 import secrets
+from base64 import b64encode
 from collections.abc import Iterable, Sequence
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -26,7 +27,7 @@ from hopfleet.net.identity import (
     trust_file,
 )
 from hopfleet.net.network import LOOPBACK
-from hopfleet.net.tokens import Scope, accepted_tokens, token_file
+from hopfleet.net.tokens import WEBHOOK_PREFIX, Scope, accepted_tokens, token_file, webhook_file
 
 # Wide, so that a stepped wall clock cannot shut a machine out.
 NOT_BEFORE = datetime(1970, 1, 1, tzinfo=UTC)
@@ -61,6 +62,8 @@ def make_credentials(
             durable.replace(path, fleet.issue(peer.role, names, serves=serves))
     if not token_file(directory, Scope.TRACE).exists():
         durable.replace(token_file(directory, Scope.TRACE), secrets.token_hex().encode())
+    if not webhook_file(directory).exists():
+        durable.replace(webhook_file(directory), WEBHOOK_PREFIX + b64encode(secrets.token_bytes()))
     _make_for_readers(directory)
     if hosts or not etcd_file(directory).exists():
         etcd = _Authority(fleet_path.with_stem("etcd"), issued=etcd_file(directory))

@@ -1,8 +1,13 @@
 """The HTTP API's secrets, which browsers and scrapers can present, unlike a certificate."""
 
 import hmac
+from base64 import b64decode
 from enum import IntEnum
 from pathlib import Path
+
+from hopfleet.core.errors import InputError
+
+WEBHOOK_PREFIX = b"whsec_"
 
 
 class Scope(IntEnum):
@@ -14,6 +19,21 @@ class Scope(IntEnum):
 
 def token_file(directory: Path, scope: Scope) -> Path:
     return directory / {Scope.READ: "read.token", Scope.TRACE: "api.token"}[scope]
+
+
+def webhook_file(directory: Path) -> Path:
+    return directory / "webhook.secret"
+
+
+def webhook_key(directory: Path) -> bytes:
+    path = webhook_file(directory)
+    try:
+        if key := b64decode(path.read_bytes().strip().removeprefix(WEBHOOK_PREFIX), validate=True):
+            return key
+        raise ValueError("it is empty")
+    except (OSError, ValueError) as error:
+        cause = getattr(error, "strerror", error)
+        raise InputError(f"{path}: {cause}; `hopfleet credentials` makes this secret") from None
 
 
 def accepted_tokens(directory: Path) -> dict[bytes, Scope]:

@@ -16,6 +16,7 @@ from hopfleet.core.job import Job
 from hopfleet.net import Client, Network, Refused
 from hopfleet.store import batches, files, transfer
 from hopfleet.store.batches import Batches
+from hopfleet.store.chain import Chain
 from hopfleet.store.errors import PASSING, Corrupt, Lost, NotKept, raise_if_unwritable
 from hopfleet.store.jobs import read_job, write_job
 from hopfleet.store.logs import Logs, Writer
@@ -123,6 +124,9 @@ class Store:
         """Fence the shard's earlier owners and read what they saved. Raise Fenced if too late."""
         snapshot, writer = await self._logs.take_over(Log.of_shard(round, shard), epoch)
         return ShardLog(Batches(snapshot.records, snapshot.scratch), writer)
+
+    def events(self, epoch: int) -> Chain:
+        return Chain(self._replicas, self._logs, epoch)
 
     async def read(self, round: int) -> Batches:
         """Every batch saved so far, and for each shard perhaps one that is still being saved."""

@@ -23,7 +23,7 @@ from hopfleet.store import protocol, segments, transfer
 from hopfleet.store.disk import SEGMENTS
 from hopfleet.store.errors import PASSING, Lost, NotKept, raise_if_unwritable
 from hopfleet.store.files import Scratch
-from hopfleet.store.marks import JOB, MAP, Log, Marks, Segment, Term
+from hopfleet.store.marks import EVENTS, JOB, MAP, Log, Marks, Segment, Term
 from hopfleet.store.protocol import TRANSFER_S, Holdings, Receipt, Record
 from hopfleet.store.quorum import RETRY_S, Replicas, merged
 from hopfleet.store.shelf import Shelf
@@ -156,7 +156,7 @@ class Logs:
         tiebreak = max(time.time_ns(), last.tiebreak + 1 + secrets.randbits(24))
         segment = Segment(log, Term(epoch, tiebreak))
         marks.check_writer(segment)  # or one who is too late would still begin a round
-        round = 0 if log.kind == MAP else log.number
+        round = 0 if log.kind in (MAP, EVENTS) else log.number
         fence = Marks(round=round, epoch=epoch, fences={log: segment.term})
         snapshot = await self._snapshot(fence, log.__eq__, lambda seen: seen.check_writer(segment))
         writer = Writer(self._replicas, segment)

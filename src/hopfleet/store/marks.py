@@ -10,9 +10,10 @@ from hopfleet.store.errors import Fenced, Sealed
 JOB = "job"
 MAP = "map"  # numbered by version, like a draft; every other kind is numbered by round
 DRAFT = "draft"  # the files of a map that were finished first. No promise rests on one
+EVENTS = "events"  # numbered as the links of a `chain`
 
 # Both become parts of file names.
-Kind: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"^(job|map|draft|shard\d{1,4})\Z")]
+Kind: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"^(job|map|draft|events|shard\d{1,4})\Z")]
 Digest: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{32}\Z")]
 
 
@@ -28,7 +29,7 @@ class Log(NamedTuple):
 
     @property
     def shard(self) -> int | None:
-        return None if self.kind in (JOB, MAP) else int(self.kind.removeprefix("shard"))
+        return None if self.kind in (JOB, MAP, EVENTS) else int(self.kind.removeprefix("shard"))
 
 
 class Term(NamedTuple):
@@ -92,6 +93,7 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     epoch: int = 0  # the highest of any writer
     first_round: int = 0  # earlier ones are pruned
     first_version: int = 0
+    first_events: int = 0
     dropped: frozenset[int] = frozenset()  # later versions that are pruned too
     fences: dict[Log, Term] = {}  # writers of earlier terms are refused
     maps: dict[int, Digest] = {}  # the published ones, by version
@@ -112,6 +114,7 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
             epoch=max(self.epoch, other.epoch),
             first_round=max(self.first_round, other.first_round),
             first_version=first_version,
+            first_events=max(self.first_events, other.first_events),
             dropped=frozenset(n for n in self.dropped | other.dropped if n >= first_version),
             names=self.names | other.names,
             is_named=self.is_named or other.is_named,
@@ -136,6 +139,8 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     def keeps(self, item: Log | Bundle) -> bool:
         if item.kind == DRAFT:
             return item.number > max(self.maps, default=0)
+        if item.kind == EVENTS:
+            return item.number >= self.first_events
         if item.kind != MAP:
             return item.number >= self.first_round or 0 < item.number == self.unbuilt
         if isinstance(item, Bundle) and self.maps.get(item.number, item.digest) != item.digest:

@@ -1,0 +1,74 @@
+"""The routes for events."""
+
+import time
+from contextlib import suppress
+from typing import Annotated, TypeAlias
+
+import msgspec
+from aiohttp import web
+from msgspec import Meta
+
+from hopfleet.api.calls import Call, Routes
+from hopfleet.core.errors import InputError
+from hopfleet.core.events import Event
+from hopfleet.events.log import MAX_PAGE, Page, Query
+
+MAX_WAIT_S = 60.0
+STREAM_S = 3600.0  # and then the reader connects again, with a token that is still good
+KEEP_ALIVE_S = 5.0
+
+After: TypeAlias = Annotated[int, Meta(gt=-(1 << 62), lt=1 << 62, description="Only higher ids.")]
+
+ROUTES = Routes()
+route = ROUTES.add
+
+
+@route("/v1/events")
+async def events(
+    call: Call,
+    after: After = 0,
+    since: Annotated[float, Meta(ge=0, description="Only those confirmed since, Unix time.")] = 0,
+    limit: Annotated[int, Meta(ge=0, le=MAX_PAGE)] = MAX_PAGE,
+    wait: Annotated[float, Meta(ge=0, le=MAX_WAIT_S, description="Seconds, for a first.")] = 0,
+) -> Page:
+    """Changes of the network, oldest first."""
+    page = await call.backend.events(query := Query(after, since, limit))
+    if page.events or not wait:
+        return page
+    async with call.feed.seat():
+        await call.feed.wait(max(after, page.latest), wait)
+    return await call.backend.events(query)
+
+
+@route("/v1/events/{id:[0-9]{1,12}}")
+async def event(call: Call) -> Event:
+    """One event."""
+    wanted = int(call.request.match_info["id"])
+    for found in (await call.backend.events(Query(wanted - 1, limit=1))).events:
+        if found.id == wanted:
+            return found
+    raise web.HTTPNotFound(reason=f"event {wanted} has not happened, or is no longer kept")
+
+
+@route("/v1/events/stream", timeout_s=2 * STREAM_S)
+async def event_stream(call: Call, after: After = 0) -> web.StreamResponse:
+    """The same as server-sent events, as they come. `Last-Event-ID` overrules `after`."""
+    try:
+        after = int(call.request.headers.get("Last-Event-ID") or after)
+    except ValueError:
+        raise InputError("Last-Event-ID is not an event's id") from None
+    headers = {"Content-Type": "text/event-stream", "X-Accel-Buffering": "no"}  # for nginx
+    response, end = web.StreamResponse(headers=headers), time.monotonic() + STREAM_S
+    async with call.feed.seat():
+        with suppress(ConnectionError):
+            await response.prepare(call.request)
+            while call.request.method == "GET" and time.monotonic() < end:
+                news = [each for each in await call.feed.known() if each.id > after]
+                await response.write(b"".join(map(_message, news)) or b":\n\n")
+                after = news[-1].id if news else after
+                await call.feed.wait(after, KEEP_ALIVE_S)
+    return response
+
+
+def _message(event: Event) -> bytes:
+    return b"id: %d\ndata: %s\n\n" % (event.id, msgspec.json.encode(event))

@@ -1,0 +1,59 @@
+"""A copy of the fleet's events, so that many waiting readers make only one ask the leader."""
+
+import asyncio
+import math
+import time
+from collections import deque
+from contextlib import suppress
+
+from hopfleet.api.backend import Backend
+from hopfleet.core.errors import HopfleetError
+from hopfleet.core.events import Event
+from hopfleet.events.log import MAX_KEPT, Query
+
+FRESH_S = 0.5  # also the longest that a path waits for the copy
+ASK_S = 10.0
+MAX_WAITING = 256
+
+
+class Feed:
+    def __init__(self, backend: Backend) -> None:
+        self._backend = backend
+        self._events: deque[Event] = deque(maxlen=MAX_KEPT)
+        self._asking: asyncio.Task[None] | None = None
+        self._asked_at = -math.inf
+        self._room = asyncio.Semaphore(MAX_WAITING)
+
+    async def known(self) -> list[Event]:
+        """While the fleet has no leader, those that were known before."""
+        now = time.monotonic()
+        if self._asking is None or (self._asking.done() and now > self._asked_at + FRESH_S):
+            self._asking, self._asked_at = asyncio.create_task(self._catch_up()), now
+        if not self._asking.done():
+            await asyncio.wait([self._asking], timeout=self._asked_at + FRESH_S - now)
+        return list(self._events)
+
+    def seat(self) -> asyncio.Semaphore:
+        """To hold while waiting."""
+        if self._room.locked():
+            raise HopfleetError(f"{MAX_WAITING} readers are waiting for events already")
+        return self._room
+
+    async def wait(self, after: int, timeout_s: float) -> None:
+        """Until there is an event with a higher id, or the time is up."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                while not (known := await self.known()) or known[-1].id <= after:
+                    await asyncio.sleep(FRESH_S / 2)
+
+    async def _catch_up(self) -> None:
+        with suppress(HopfleetError, OSError):
+            async with asyncio.timeout(ASK_S):
+                while True:
+                    last = self._events[-1].id if self._events else 0
+                    page = await self._backend.events(Query(last))
+                    self._events += page.events
+                    if page.latest < last:  # the fleet was put back to a backup
+                        self._events.clear()
+                    elif not page.events:
+                        return

@@ -1,0 +1,70 @@
+"""`hopfleet events`."""
+
+import re
+import sys
+import time
+from datetime import UTC, datetime
+from functools import partial
+from typing import Annotated
+
+import typer
+
+from hopfleet.cli.options import AsJson, ConfigFile, Credentials, SavedStateDir, show
+from hopfleet.cli.sources import Apis, Source
+from hopfleet.core.errors import InputError
+
+_SECONDS = {"s": 1, "m": 60, "h": 3600, "d": 86400}
+
+app = typer.Typer()
+
+
+@app.command()
+def events(
+    id: Annotated[
+        int | None, typer.Argument(min=1, help="Show this one, with a path before and after.")
+    ] = None,
+    follow: Annotated[bool, typer.Option("--follow", "-f", help="Go on as more come.")] = False,
+    since: Annotated[
+        str,
+        typer.Option(
+            metavar="WHEN",
+            help="An age such as 90m or 2d, an ISO 8601 time (UTC unless it says), "
+            "or the id of the last event seen.",
+            show_default=False,
+        ),
+    ] = "0",
+    state: SavedStateDir = None,
+    config: ConfigFile = None,
+    api: Apis = None,
+    credentials: Credentials = None,
+    as_json: AsJson = False,
+) -> None:
+    """List the changes of the network that monitoring has found, oldest first."""
+    from hopfleet.events import render
+    from hopfleet.events.log import Query
+    from hopfleet.events.reading import read_events
+
+    if not (state or config or api):
+        raise InputError("name the fleet with --config, --state or --api")
+    source = Source(None, state, config, api, credentials)
+    if id and (follow or since != "0"):
+        raise InputError("an event's id does not go with --follow or --since")
+    if id:
+        found = [each for each in source.event_page(Query(id - 1, limit=1)).events if each.id == id]
+        if not found:
+            raise InputError(f"event {id} has not happened, or is no longer kept")
+        return show(found, as_json, render.in_full)
+    query = Query(int(since)) if since.isdecimal() else Query(since=max(_moment(since), 0))
+    warn = partial(print, "hopfleet:", file=sys.stderr)
+    for event in read_events(source.event_page, query, follow=follow, warn=warn):
+        show([event], as_json, render.line)
+
+
+def _moment(text: str) -> float:
+    if age := re.fullmatch(r"(\d+(?:\.\d+)?) ?([smhd])", text.lower()):
+        return time.time() - float(age[1]) * _SECONDS[age[2]]
+    try:
+        moment = datetime.fromisoformat(text)
+    except ValueError:
+        raise InputError(f"--since: {text!r} is not an age such as 2h, a time or an id") from None
+    return moment.replace(tzinfo=moment.tzinfo or UTC).timestamp()

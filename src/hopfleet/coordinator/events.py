@@ -1,0 +1,152 @@
+"""The leader's part in events: it numbers and saves them, and feeds the webhook."""
+
+import asyncio
+import logging
+import math
+import time
+from collections import Counter
+from collections.abc import Callable, Sequence
+from typing import NoReturn
+
+from hopfleet.coordinator import reporting
+from hopfleet.coordinator.config import Config
+from hopfleet.coordinator.view import View
+from hopfleet.core.errors import HopfleetError
+from hopfleet.core.events import Event, Monitoring, Reading
+from hopfleet.events.log import MAX_PAGE, EventLog, Record, encoded
+from hopfleet.events.render import headline
+from hopfleet.net import Server, Unavailable
+from hopfleet.store.chain import Chain
+from hopfleet.store.transfer import together
+
+LINK_ENTRIES = 5000  # records and events, after which a snapshot takes their place
+READING_S = 300.0  # after which a pair's last trace says nothing about the present
+LEAST_RETRY_S, MOST_RETRY_S = 0.25, 15.0
+
+log = logging.getLogger(__name__)
+
+
+class EventWriter:
+    """For one leader's tenure. `saved` holds only what a majority has."""
+
+    def __init__(self, config: Config, chain: Chain, leads: Callable[[], bool]) -> None:
+        self.saved = EventLog()
+        self.is_ready = False
+        self.leads = leads
+        self._config, self._chain = config, chain
+        self._entries = 0
+        self._waiting: asyncio.Queue[tuple[Record, asyncio.Future[None]]] = asyncio.Queue()
+        self._grown = asyncio.Event()
+        self._heard_at = -math.inf
+        self._readings: dict[tuple[str, str], tuple[float, Reading]] = {}
+
+    async def run(self) -> None:
+        if await self._chain.first_link():  # a fleet without events writes nothing
+            await self._take_over()
+        self.is_ready = True
+        try:
+            await together([self._write(), self._deliver()])
+        finally:
+            self.is_ready = False
+            while not self._waiting.empty():
+                self._waiting.get_nowait()[1].cancel()
+
+    async def report(self, events: list[Event], readings: Sequence[Reading] = ()) -> None:
+        self._heard_at = now = time.monotonic()
+        self._readings |= {(each.vantage, each.prefix): (now, each) for each in readings}
+        if events:
+            await self._save(Record(events))
+
+    def monitoring(self, since: float) -> Monitoring:
+        """What was open before `since` has gone into a map, and is no longer news."""
+        now, saved = time.monotonic(), self.saved
+        self._readings = {
+            k: last for k, last in self._readings.items() if now < last[0] + READING_S
+        }
+        return Monitoring(
+            silent_s=now - self._heard_at,
+            totals=saved.totals,
+            open=Counter(each.kind for each in saved.open.values() if each.confirmed >= since),
+            readings=[reading for _, reading in self._readings.values()],
+            backlog=saved.backlog if self._config.webhook else 0,
+            dropped=saved.dropped,
+        )
+
+    async def _take_over(self) -> None:
+        chain = self._chain
+        found = await chain.take_over()
+        saved = await asyncio.to_thread(EventLog.replayed, found) if found else self.saved
+        if chain.is_broken:
+            log.error("the last events are damaged on every replica; the ids skip past them")
+            saved.latest = chain.link * (LINK_ENTRIES + MAX_PAGE)
+        if self._config.webhook and saved.delivered is None:
+            saved.delivered = saved.latest
+        await chain.begin(await asyncio.to_thread(encoded, saved))
+        self.saved, self._entries = saved, 0
+
+    async def _save(self, record: Record) -> None:
+        """By way of `_write`, so that a failure ends the tenure and not only one call."""
+        self._waiting.put_nowait((record, done := asyncio.get_running_loop().create_future()))
+        await done
+
+    async def _write(self) -> NoReturn:
+        while True:
+            record, done = await self._waiting.get()
+            try:
+                await self._append(record)
+                if not done.done():
+                    done.set_result(None)
+            finally:
+                done.cancel()
+
+    async def _append(self, record: Record) -> None:
+        if not self._chain.link or self._entries >= LINK_ENTRIES:
+            await self._take_over()
+        if record.events:
+            record.events = self.saved.news(record.events)
+        if record != Record():
+            await self._chain.append(encoded(record))
+            self._entries += len(record.events) or 1
+            self.saved.apply(record)
+            self._grown.set()
+        for event in record.events:
+            log.info("event %d: %s", event.id, headline(event))
+
+    async def _deliver(self) -> None:
+        """One at a time and in order. Only one that is under way at a failover is sent again."""
+        if not self._config.webhook:
+            return
+        from hopfleet.events.webhook import Webhook  # its HTTP client is slow to import
+
+        webhook, wait_s = Webhook(self._config.webhook, self._config.credentials), LEAST_RETRY_S
+        while True:
+            while not self.saved.backlog:
+                self._grown.clear()
+                await self._grown.wait()
+            event = self.saved.events[-self.saved.backlog]
+            try:
+                if not self.leads():
+                    raise Unavailable("this replica may no longer be the leader")
+                await webhook.post(event)
+            except HopfleetError as error:
+                log.warning("the webhook has not taken event %d: %s", event.id, error)
+                await asyncio.sleep(wait_s)
+                wait_s = min(2 * wait_s, MOST_RETRY_S)
+            else:
+                await self._save(Record(delivered=event.id))
+                wait_s = LEAST_RETRY_S
+
+
+def mount_events(server: Server, view: View, writer: Callable[[], EventWriter | None]) -> None:
+    def mapped_at() -> float:
+        return view.state.manifest.started if view.state.manifest else 0.0
+
+    def ready() -> EventWriter:
+        if (found := writer()) and found.is_ready and found.leads():
+            return found
+        raise Unavailable("the fleet's leader is changing")
+
+    server.handle(reporting.REPORT, lambda new, _: ready().report(new.events, new.readings))
+    server.handle(reporting.OPEN, lambda *_: list(ready().saved.open.values()))
+    server.handle(reporting.READ, lambda query, _: ready().saved.page(query))
+    server.handle(reporting.MONITORING, lambda *_: ready().monitoring(mapped_at()))

@@ -1,0 +1,96 @@
+"""The events that a fleet keeps. Each change is a record, so that a successor can replay them."""
+
+import zlib
+from bisect import bisect_right
+from collections.abc import Iterable, Sequence
+from itertools import islice
+from operator import attrgetter
+
+import msgspec
+from msgspec.structs import replace
+
+from hopfleet.core.events import Event, Kind
+
+MAX_KEPT = 10_000  # the latest; also the longest queue for the webhook
+MAX_OPEN = 10_000
+MAX_PAGE = 1000
+
+
+class Record(msgspec.Struct, omit_defaults=True):
+    events: list[Event] = []
+    delivered: int | None = None
+
+
+class Page(msgspec.Struct):
+    events: list[Event] = []  # oldest first
+    oldest: int = 0  # the lowest id that is still kept
+    latest: int = 0  # the highest, whatever was asked for
+
+
+class Query(msgspec.Struct, frozen=True):
+    after: int = 0  # an id
+    since: float = 0.0  # the earliest time of confirmation
+    limit: int = MAX_PAGE
+
+
+class EventLog(msgspec.Struct):
+    latest: int = 0
+    events: list[Event] = []
+    open: dict[str, Event] = {}  # by subject, oldest first
+    totals: dict[Kind, int] = {}
+    delivered: int | None = None  # the last id that the webhook has taken, once there is one
+    dropped: int = 0  # events that left its queue untaken
+
+    @classmethod
+    def replayed(cls, saved: Sequence[bytes]) -> "EventLog":
+        """From a snapshot and the records after it."""
+        if not saved:
+            return cls()
+        log = msgspec.msgpack.decode(zlib.decompress(saved[0]), type=cls)
+        for record in saved[1:]:
+            log.apply(msgspec.msgpack.decode(zlib.decompress(record), type=Record))
+        return log
+
+    def news(self, reported: Iterable[Event]) -> list[Event]:
+        """Those that change their subjects and were not saved before, with the ids they get."""
+        saved = {(each.subject, each.state, each.confirmed) for each in self.events}
+        states = {subject: each.state for subject, each in self.open.items()}
+        news: list[Event] = []
+        for event in reported:
+            is_repeat = (event.subject, event.state, event.confirmed) in saved
+            if event.state != states.get(event.subject, "") and not is_repeat:
+                states[event.subject] = event.state
+                news.append(replace(event, id=self.latest + len(news) + 1))
+        return news
+
+    def apply(self, record: Record) -> None:
+        for event in record.events:
+            self.latest = event.id
+            self.events.append(event)
+            self.totals[event.kind] = self.totals.get(event.kind, 0) + 1
+            self.open.pop(event.subject, None)
+            if event.state:
+                self.open[event.subject] = event
+        while len(self.open) > MAX_OPEN:
+            del self.open[next(iter(self.open))]
+        if record.delivered is not None:
+            self.delivered = record.delivered
+        self.dropped += max(self.backlog - MAX_KEPT, 0)
+        del self.events[:-MAX_KEPT]
+
+    @property
+    def backlog(self) -> int:
+        """How many of the last events wait for the webhook."""
+        return 0 if self.delivered is None else len(self.events) - self._past(self.delivered)
+
+    def page(self, query: Query) -> Page:
+        later = self.events[self._past(query.after) :]
+        wanted = islice((each for each in later if each.confirmed >= query.since), query.limit)
+        return Page(list(wanted), self.events[0].id if self.events else 0, self.latest)
+
+    def _past(self, id: int) -> int:
+        return bisect_right(self.events, id, key=attrgetter("id"))
+
+
+def encoded(saved: EventLog | Record) -> bytes:
+    return zlib.compress(msgspec.msgpack.encode(saved), level=1)

@@ -1,0 +1,61 @@
+"""Events in words."""
+
+from collections.abc import Iterator
+from datetime import UTC, datetime
+from itertools import zip_longest
+
+from hopfleet.core.events import Event, Kind
+from hopfleet.maps.answers import DetailedRoute
+from hopfleet.maps.render import table
+
+
+def headline(event: Event) -> str:
+    subject = event.prefix or (f"AS{event.asn}" if event.asn else "traffic")
+    subject += f" from {event.vantage}" * bool(event.vantage)
+    link = " > ".join(filter(None, (event.near, event.far)))
+    place = f" at {link}" * bool(link)
+    match event.kind:
+        case Kind.LINK_DOWN:
+            text = f"link {link} is down"
+        case Kind.LINK_UP:
+            text = f"link {link} is up again"
+        case Kind.REROUTED:
+            text = f"{subject} is {'rerouted' if event.state else 'routed as before'}{place}"
+        case Kind.UNREACHABLE:
+            text = f"{subject} is unreachable" + f" beyond {event.near}" * bool(event.near)
+        case Kind.REACHABLE:
+            text = f"{subject} is reachable again"
+        case Kind.LATENCY:
+            before, after = event.rtt_before_ms or 0, event.rtt_after_ms or 0
+            text = f"round trip of {subject}{place} went from {before:.1f} to {after:.1f} ms"
+    return text + ", and is flapping" * event.flapping
+
+
+def moment(unix_time: float) -> str:
+    return f"{datetime.fromtimestamp(unix_time, UTC):%Y-%m-%dT%H:%M:%SZ}"
+
+
+def line(event: Event) -> Iterator[str]:
+    reach = f" (paths: {event.paths:,})" * bool(event.paths)
+    yield f"{event.id:4}  {moment(event.first_seen)}  {event.kind:11}  {headline(event)}{reach}"
+
+
+def since_mapped(route: DetailedRoute) -> Iterator[str]:
+    if route.events:
+        yield "Events that have touched this path since its round began:"
+    for event in route.events:
+        yield from line(event)
+
+
+def in_full(event: Event) -> Iterator[str]:
+    yield from line(event)
+    lines = [
+        f"last normal {moment(event.last_normal)}, confirmed {moment(event.confirmed)}",
+        f"vantages: {event.vantages:,}, prefixes: {event.prefixes:,}, by map {event.map}",
+    ]
+    if example := event.example:
+        lines.append(f"{example.vantage} to {example.target} in {example.prefix}:")
+        ways = ([each or "*" for each in hops] for hops in (example.before, example.after))
+        rows = [(f"{n:3}", *both) for n, both in enumerate(zip_longest(*ways, fillvalue=""), 1)]
+        lines += table([("hop", "before", "after"), *rows])
+    yield from (f"      {each}" for each in lines)

@@ -1,0 +1,110 @@
+"""Events on real replicas in virtual time, while leaders overlap and replicas fail."""
+
+import asyncio
+import random
+from contextlib import suppress
+from types import SimpleNamespace
+
+import pytest
+
+from hopfleet.coordinator import events
+from hopfleet.events import log
+from hopfleet.store import Fenced, files
+from hopfleet.store.chain import kept_chain
+from tests.support.events import change
+from tests.support.store import flip_bit, stalls
+
+
+class Leader(events.EventWriter):
+    """It never learns of a successor but from the store."""
+
+    def __init__(self, cluster, epoch):
+        chain = cluster.client(f"leader{epoch}").events(epoch)
+        super().__init__(SimpleNamespace(webhook=None), chain, lambda: True)
+        self.running = asyncio.create_task(self.until_fenced())
+
+    async def until_fenced(self):
+        with suppress(Fenced):
+            await self.run()
+
+    async def ready(self):
+        while not (self.is_ready or self.running.done()):
+            await asyncio.sleep(0.001)
+        return self
+
+    async def takes(self, *news):
+        if not (await self.ready()).is_ready:
+            return False
+        await asyncio.wait([report := asyncio.create_task(self.report(list(news)))])
+        return not (report.cancelled() or report.exception())
+
+
+@pytest.mark.parametrize("seed", range(25))
+async def test_no_failover_loses_or_repeats_an_event(cluster, monkeypatch, seed):
+    monkeypatch.setattr(events, "LINK_ENTRIES", 4)
+    monkeypatch.setattr(files, "IDLE_S", 0)
+    chance = random.Random(seed)
+    asyncio.get_running_loop().blocking_s = lambda: chance.expovariate(200)
+    await (await cluster.start()).settle()
+    leaders = [Leader(cluster, 1)]
+    wanted = [change(n % 3, "" if n // 3 % 2 else "down", at=n) for n in range(30)]
+
+    async def depose():
+        while True:
+            await asyncio.sleep(chance.expovariate(2))
+            if chance.random() < 0.5:
+                leaders[-1].running.cancel()
+            leaders.append(Leader(cluster, len(leaders) + 1))
+
+    async def wreck():
+        while True:
+            await asyncio.sleep(chance.expovariate(1))
+            cluster.crash(victim := chance.randrange(3))
+            if chance.random() < 0.5:
+                cluster.wipe(victim)
+            await asyncio.sleep(chance.random())
+            await (await cluster.start(victim)).settle()
+
+    faults = [asyncio.create_task(each()) for each in (depose, wreck)]
+    for start in range(0, len(wanted), 5):  # a failure and its return may be in one report
+        while not await chance.choice(leaders[-2:]).takes(*wanted[start : start + 5]):
+            await asyncio.sleep(0.01)
+        await asyncio.sleep(chance.random())
+    assert all(task.cancel() for task in faults)
+
+    saved = (await Leader(cluster, 1000).ready()).saved.events
+    assert [(each.id, each.confirmed) for each in saved] == [(n + 1, n) for n in range(30)]
+    assert all(each.saved.events == saved[: each.saved.latest] for each in leaders)
+    await asyncio.sleep(20)
+    disks = [cluster.directory(index) for index in cluster.running]
+    assert log.EventLog.replayed(kept_chain(disks)).events == saved
+    assert len({path.name.split(".")[1] for path in disks[0].glob("segments/events.*")}) == 1
+    assert (await cluster.client().highest()).round == 0
+
+
+async def test_an_event_shows_only_once_a_majority_has_it(cluster):
+    await (await cluster.start()).settle()
+    assert await (leader := Leader(cluster, 1)).takes(change(1))
+    cluster.crash(1, 2)
+    assert await stalls(leader.report([change(2)]))
+    assert leader.saved.latest == 1
+
+
+async def test_a_successor_that_finds_the_same_change_adds_nothing(cluster):
+    await (await cluster.start()).settle()
+    assert await Leader(cluster, 1).takes(change("a", at=1), change("b", at=1), change("b", "", 2))
+    assert await (leader := Leader(cluster, 2)).takes(change("a", at=9), change("b", "", 9))
+    assert (leader.saved.latest, list(leader.saved.open)) == (3, ["a"])
+
+
+async def test_ids_still_rise_after_damage_on_every_replica(cluster):
+    await (await cluster.start()).settle()
+    first = Leader(cluster, 1)
+    for n in range(9):
+        assert await first.takes(change(n))
+    cluster.crash()
+    for path in cluster.root.glob("r*/segments/events.*"):
+        flip_bit(path, path.stat().st_size // 2)
+    await (await cluster.start()).settle()
+    assert await (leader := Leader(cluster, 2)).takes(change("new"))
+    assert leader.saved.events[-1].id > 9
