@@ -313,6 +313,7 @@ def test_inputs_that_an_earlier_release_stored_stay_in_force(behind, is_edited):
     def old_fingerprint(name):
         config = behind.config(name)
         job = msgspec.structs.asdict(config.job)
+        del job["monitor"]  # that release had no such setting
         for part in copies.FILES:
             job[part] = job[part] and hashlib.sha256(job[part].read_bytes()).hexdigest()
         return hashlib.sha256(msgspec.json.encode([job, config.schedule])).hexdigest()
