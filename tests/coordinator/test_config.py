@@ -17,7 +17,7 @@ def test_the_example_is_valid_as_an_editor_saves_it(tmp_path):
     assert config.every_s == 6 * 3600
     replica = config.replica("b")
     assert replica.member.peer == "b.hopfleet.example:7402"
-    assert replica.worker_address(2) == "b.hopfleet.example:7406"
+    assert config.role_address("b", 2) == "b.hopfleet.example:7406"
 
 
 @pytest.mark.parametrize(

@@ -20,6 +20,8 @@ HELD = 42  # the exit status of a worker that kept its role
 class Control(dict):
     """A control store in which the `fit` replicas say so before every read."""
 
+    worker = None
+
     def __init__(self, fit, word=b"fit "):
         super().__init__({STATE_KEY: msgspec.json.encode(PROBING)})
         self._fit, self._word = fit, word

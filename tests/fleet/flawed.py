@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from hopfleet.cli import main
 from hopfleet.control.embedded import EmbeddedStore
-from hopfleet.coordinator import chores, leader, loading
+from hopfleet.coordinator import chores, leader, loading, machines
 from hopfleet.coordinator.processes import kill
 from hopfleet.coordinator.state import STATE_KEY
 from hopfleet.net import TlsNetwork
@@ -129,6 +129,11 @@ def reads_take_two_long_round_trips():
         return await get(self, key)
 
     EmbeddedStore.get = slow
+
+
+def never_feels_slow():
+    """However busy the machine that runs the tests is."""
+    machines.SLOW = 0
 
 
 if __name__ == "__main__":

@@ -1,5 +1,6 @@
 """Replicas and agents that are started one by one, as on separate machines."""
 
+import json
 import os
 import random
 import shutil
@@ -63,6 +64,14 @@ class Deployment:
     def start_replica(self, name):
         config = f"--config={name}/fleet.toml" if self._apart else CONFIG
         return self.site.start("coordinator", config, f"--name={name}", program=self.program)
+
+    def start_worker(self, name, *options, program=HOPFLEET):
+        return self.site.start("worker", CONFIG, f"--name={name}", *options, program=program)
+
+    def pids(self, name):
+        """Of a replica's or a worker's processes, by their names."""
+        listing = json.loads((self.site.directory / "data" / f"{name}.processes.json").read_text())
+        return {each["name"]: each["pid"] for each in listing}
 
     def restart_agents(self, *options):
         for agent in self._agents:

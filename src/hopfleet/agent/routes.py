@@ -1,11 +1,11 @@
-"""Which replica's relay an agent uses for each shard."""
+"""Which relay an agent uses for each shard."""
 
 import asyncio
 import logging
 import math
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from random import sample, uniform
+from random import Random, getrandbits, uniform
 from time import monotonic
 from typing import NoReturn
 
@@ -13,8 +13,9 @@ from hopfleet.agent.guard import Guard
 from hopfleet.core.directory import Directory
 from hopfleet.core.history import History
 from hopfleet.core.probes import Ask, Grant
+from hopfleet.core.release import RELEASE
 from hopfleet.net import Client, Network, RpcError
-from hopfleet.relay.calls import LINE, REMIND, Delivery, Outbox, Parcel, Reach
+from hopfleet.relay.calls import HELLO, LINE, REMIND, Delivery, Hello, Outbox, Parcel, Reach
 from hopfleet.relay.stream import Stream
 
 # For which a relay may leave a shard out before the next is tried. It is drawn at random, since
@@ -34,29 +35,43 @@ class Line:
 
     def __init__(
         self,
+        client: Client,
         accept: Callable[[list[Parcel[Grant]]], None],
         changed: Callable[[], None],
         guard: Guard,
     ) -> None:
         self._accept, self._changed, self._guard = accept, changed, guard
-        self._reach = Reach()
-        self._has_word = asyncio.Event()
+        self.client, self._reach = client, Reach()
+        self._has_word, self._has_changed = asyncio.Event(), asyncio.Event()
         self.stream: Stream[list[Parcel[Ask]], Delivery[Grant]] = Stream(
-            LINE, [], self._hear, changed
+            LINE, [], self._hear, self._note_change
         )
         self.outbox = Outbox(self.stream.send)
 
-    async def run(self, client: Client) -> None:
+    async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._remind(client))
-            await self.stream.run(client)
+            tasks.create_task(self._greet())
+            tasks.create_task(self._remind())
+            await self.stream.run(self.client)
 
-    async def _remind(self, client: Client) -> NoReturn:
+    def _note_change(self) -> None:
+        self._has_changed.set()
+        self._changed()
+
+    async def _greet(self) -> NoReturn:
+        while True:
+            await self._has_changed.wait()
+            self._has_changed.clear()
+            with suppress(RpcError):
+                if self.stream.answers:
+                    await self.client.call(HELLO, Hello(RELEASE))
+
+    async def _remind(self) -> NoReturn:
         while True:
             await self._has_word.wait()
             self._has_word.clear()
             with suppress(RpcError):
-                await client.call(REMIND, self._guard.memory)
+                await self.client.call(REMIND, self._guard.memory)
             await asyncio.sleep(REMIND_S)
 
     @property
@@ -105,7 +120,7 @@ class Routes:
     """Each shard is reached by the first line that leads to it, in an order that the agent draws.
 
     A further line is used only while those before it leave something out. `changed` is called
-    whenever a route may have.
+    whenever a route may have. A worker's relay comes first, if it wins the draw.
     """
 
     def __init__(
@@ -117,8 +132,9 @@ class Routes:
         guard: Guard,
     ) -> None:
         self._changed, self._guard = changed, guard
-        self._clients = [Client(network, each) for each in sample(coordinators, len(coordinators))]
-        self._lines = [Line(accept, self._note_change, guard) for _ in coordinators]
+        self._network, self._accept, self._seed = network, accept, getrandbits(64)
+        self._replicas = [self._line(each) for each in sorted(coordinators, key=self._draw)]
+        self._lines = [*self._replicas]
         self._stirred = asyncio.Event()
         self._complain_at = monotonic() + PATIENCE_S
 
@@ -138,8 +154,8 @@ class Routes:
             line.outbox.flush()
 
     def close(self) -> None:
-        for client in self._clients:
-            client.close()
+        for line in self._lines:
+            line.client.close()
 
     async def run(self) -> NoReturn:
         running: list[asyncio.Task[None]] = []
@@ -148,14 +164,20 @@ class Routes:
             tasks.create_task(self._guard.run(self._relays))
             while True:
                 self._stirred.clear()
+                if (first := self._first()) != self._lines[0].client.address:
+                    if self._lines[0] not in self._replicas:
+                        running.pop(0).cancel()
+                        self._lines.pop(0).client.close()
+                    if first != self._lines[0].client.address:
+                        self._lines.insert(0, self._line(first))
+                        running.insert(0, tasks.create_task(self._lines[0].run()))
                 before, needed, now = needed, self._needed(), monotonic()
                 if needed != before:
                     due_at = now + (LINGER_S if needed else uniform(*DETOUR_S))
                 last = self._lines[len(running) - 1].stream
                 has_failed = not last.answers and (before or last.error)
                 if not needed and (now >= due_at or has_failed) and len(running) < len(self._lines):
-                    line, client = self._lines[len(running)], self._clients[len(running)]
-                    running.append(tasks.create_task(line.run(client)))
+                    running.append(tasks.create_task(self._lines[len(running)].run()))
                     due_at = now + uniform(*DETOUR_S)
                 while now >= due_at and 0 < needed < len(running):
                     running.pop().cancel()
@@ -165,10 +187,21 @@ class Routes:
                     async with asyncio.timeout(None if needed == len(running) else wait_s):
                         await self._stirred.wait()
 
+    def _line(self, address: str) -> Line:
+        return Line(Client(self._network, address), self._accept, self._note_change, self._guard)
+
+    def _draw(self, address: str) -> float:
+        """The same each time, so that a relay which comes or goes moves only its own agents."""
+        return Random(f"{self._seed} {address}").random()
+
+    def _first(self) -> str:
+        if (line := next((each for each in self._lines if each.reach.round), None)) is None:
+            return self._lines[0].client.address
+        return min((self._replicas[0].client.address, *line.reach.relays), key=self._draw)
+
     def _relays(self) -> list[Client]:
-        """Those in use come first."""
-        pairs = zip(self._lines, self._clients, strict=True)
-        return [client for _, client in sorted(pairs, key=lambda pair: not pair[0].stream.answers)]
+        """The replicas'. Those in use come first."""
+        return [each.client for each in sorted(self._replicas, key=lambda r: not r.stream.answers)]
 
     def _needed(self) -> int:
         """How many of the first lines reach every shard that has an owner, or 0 if all don't."""

@@ -20,6 +20,7 @@ from hopfleet.cli import (
     simulate,
 )
 from hopfleet.core.errors import InputError, complaint
+from hopfleet.core.release import RELEASE
 
 app = typer.Typer(
     no_args_is_help=True,
@@ -31,9 +32,7 @@ app = typer.Typer(
 
 def _print_version(wanted: bool) -> None:
     if wanted:
-        from importlib.metadata import version
-
-        print(f"hopfleet {version('hopfleet')}")
+        print(f"hopfleet {RELEASE}")
         raise typer.Exit
 
 

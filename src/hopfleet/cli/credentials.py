@@ -32,6 +32,7 @@ def credentials(
     print(
         f"Credentials are in {directory}. Copy to\n"
         "  each replica    coordinator.pem, etcd.pem, etcd-trust.pem, api.token, webhook.secret\n"
+        "  each worker     worker.pem\n"
         f"  each agent      agents/NAME.pem ({len(list(directory.glob('agents/*.pem')))} there)\n"
         "  each operator   operator.pem, api.token\n"
         "  each reader     ca.pem, read.token (Prometheus too)\n"

@@ -157,6 +157,38 @@ def coordinator(
 
 
 @app.command()
+def worker(
+    name: Annotated[str, typer.Option(help="Any that no other worker or replica has.")],
+    config: ConfigFile,
+    host: Annotated[
+        str | None,
+        typer.Option(
+            help="The name or address by which the others reach it.",
+            show_default="its address toward the replicas",
+        ),
+    ] = None,
+    port: Annotated[
+        int,
+        typer.Option(
+            min=0, max=65_000, help="The first of its ports.", show_default="any free ones"
+        ),
+    ] = 0,
+    cores: Annotated[
+        int | None, typer.Option(min=1, max=4096, help="How many to offer.", show_default="all")
+    ] = None,
+) -> None:
+    """Run shards, the keeper and a relay on a machine that keeps no data.
+
+    No file lists workers: start and stop them at any time.
+    """
+    from hopfleet.coordinator.config import read_config
+    from hopfleet.fleet.machine import run_worker
+
+    assert config
+    run_worker(read_config(config), name, host, port, cores)
+
+
+@app.command()
 def agent(
     name: Annotated[str, typer.Option(help="The vantage's.")],
     address: Annotated[str | None, typer.Option(help="The IPv6 source of its probes.")] = None,

@@ -4,10 +4,11 @@ import asyncio
 import secrets
 import sqlite3
 from pathlib import Path
+from typing import cast
 
 import msgspec
 
-from hopfleet.control.store import TIMEOUT_S, Values, check_swap
+from hopfleet.control.store import TIMEOUT_S, Prefix, Values, check_swap, each_prefix
 from hopfleet.control.tenure import ERA_KEY
 from hopfleet.core.errors import InputError
 from hopfleet.net import Client, Method, Network, Server, Unavailable
@@ -16,14 +17,16 @@ FORMAT_VERSION = 1
 MAX_LISTING_BYTES = 64 << 20
 
 
-class _Swap(msgspec.Struct):
+class Swap(msgspec.Struct):
     expect: dict[str, bytes | None]
     write: dict[str, bytes | None]
 
 
 _GET = Method("control.get", str, list[bytes])
-_GET_ALL = Method("control.get_all", str, dict[str, bytes], max_bytes=MAX_LISTING_BYTES)
-_SWAP = Method("control.swap", _Swap, bool)
+_GET_ALL: Method[Prefix, dict[str, bytes]] = Method(
+    "control.get_all", cast(type, Prefix), dict[str, bytes], max_bytes=MAX_LISTING_BYTES
+)
+_SWAP = Method("control.swap", Swap, bool)
 
 
 class EmbeddedStore:
@@ -35,12 +38,12 @@ class EmbeddedStore:
     async def get(self, key: str) -> bytes | None:
         return next(iter(await self._client.call(_GET, key, TIMEOUT_S)), None)
 
-    async def get_all(self, prefix: str) -> dict[str, bytes]:
+    async def get_all(self, prefix: Prefix) -> dict[str, bytes]:
         return await self._client.call(_GET_ALL, prefix, TIMEOUT_S)
 
     async def swap(self, expect: Values, write: Values) -> bool:
         check_swap(expect, write)
-        return await self._client.call(_SWAP, _Swap(dict(expect), dict(write)), TIMEOUT_S)
+        return await self._client.call(_SWAP, Swap(dict(expect), dict(write)), TIMEOUT_S)
 
     async def close(self) -> None:
         self._client.close()
@@ -89,9 +92,9 @@ class _Database:
         rows = self._sql.execute("SELECT value FROM entries WHERE key = ?", (key,))
         return [value for (value,) in rows]
 
-    def get_all(self, prefix: str) -> dict[str, bytes]:
-        query = "SELECT key, value FROM entries WHERE substr(key, 1, ?) = ? ORDER BY key"
-        return dict(self._sql.execute(query, (len(prefix), prefix)))
+    def get_all(self, prefix: Prefix) -> dict[str, bytes]:
+        query = "SELECT key, value FROM entries WHERE key >= ?1 AND key < ?1 || x'ff' ORDER BY key"
+        return dict(row for each in each_prefix(prefix) for row in self._sql.execute(query, [each]))
 
     def swap(self, expect: Values, write: Values) -> bool:
         if any(self.get(key) != ([] if old is None else [old]) for key, old in expect.items()):

@@ -11,12 +11,12 @@ from typing import Any, TypeAlias
 
 import aiohttp
 
-from hopfleet.control.store import TIMEOUT_S, Values, check_swap
+from hopfleet.control.hedging import first_answer
+from hopfleet.control.store import TIMEOUT_S, Prefix, Values, check_swap, each_prefix
 from hopfleet.net import Unavailable
 from hopfleet.net.network import tls_context
 
 NAMESPACE = b"hopfleet/1/"  # with the version of what is stored
-HEDGE_S = 0.25  # a read that takes longer is also sent to the next member
 WRITE_TIMEOUT_S = 2.0  # a write that was passed to a dead leader is never answered
 
 Json: TypeAlias = dict[str, Any]  # the gateway leaves out zeros, and quotes 64-bit integers
@@ -88,13 +88,14 @@ class EtcdStore:
         self._gateway = Gateway(credentials)
 
     async def get(self, key: str) -> bytes | None:
-        _, found = await self._read({"key": _key(key)})
-        return found.get(key)
+        _, reply = await self._read("kv/range", {"key": _key(key)})
+        return _records([reply]).get(key)
 
-    async def get_all(self, prefix: str) -> dict[str, bytes]:
+    async def get_all(self, prefix: Prefix) -> dict[str, bytes]:
         # No UTF-8 text holds the byte 0xFF.
-        _, found = await self._read({"key": _key(prefix), "range_end": _key(prefix, b"\xff")})
-        return found
+        ranges = [{"key": _key(p), "range_end": _key(p, b"\xff")} for p in each_prefix(prefix)]
+        _, reply = await self._read("kv/txn", {"success": [{"request_range": r} for r in ranges]})
+        return _records([each["response_range"] for each in reply["responses"]])
 
     async def swap(self, expect: Values, write: Values) -> bool:
         check_swap(expect, write)
@@ -106,47 +107,26 @@ class EtcdStore:
 
     async def send(self, path: str, body: Json) -> Json:
         """Make a call that must not be repeated. A read first finds a member with a quorum."""
-        endpoint, _ = await self._read({"key": _key("")})
+        endpoint, _ = await self._read("kv/range", {"key": _key("")})
         return await self._gateway.post(endpoint, path, body, WRITE_TIMEOUT_S)
 
     async def close(self) -> None:
         await self._gateway.close()
 
-    async def _read(self, request: Json) -> tuple[str, dict[str, bytes]]:
-        """Ask one member after another without giving up on any, and take the first answer."""
-        answer: asyncio.Future[tuple[str, Json]] = asyncio.get_running_loop().create_future()
-        errors: dict[str, Unavailable] = {}
+    async def _read(self, path: str, request: Json) -> tuple[str, Json]:
+        return await first_answer(
+            self._endpoints,
+            lambda endpoint: self._gateway.post(endpoint, path, request, TIMEOUT_S),
+            "no etcd member with a quorum answered",
+        )
 
-        async def ask(endpoint: str) -> None:
-            while not answer.done():
-                try:
-                    reply = await self._gateway.post(endpoint, "kv/range", request, TIMEOUT_S)
-                except Unavailable as error:
-                    errors[endpoint] = error
-                    await asyncio.sleep(HEDGE_S / 4)
-                else:
-                    if not answer.done():
-                        answer.set_result((endpoint, reply))
 
-        asking = []
-        try:
-            async with asyncio.timeout(TIMEOUT_S):
-                for endpoint in list(self._endpoints):
-                    if not answer.done():
-                        asking.append(asyncio.create_task(ask(endpoint)))
-                        await asyncio.wait([answer], timeout=HEDGE_S)
-                endpoint, reply = await answer
-        except TimeoutError:
-            causes = "".join(f"; {error}" for error in errors.values())
-            raise Unavailable(f"no etcd member with a quorum answered{causes}") from None
-        finally:
-            for task in asking:
-                task.cancel()
-        self._endpoints.sort(key=lambda each: each != endpoint)
-        return endpoint, {
-            b64decode(pair["key"])[len(NAMESPACE) :].decode(): b64decode(pair.get("value", ""))
-            for pair in reply.get("kvs", ())
-        }
+def _records(ranges: list[Json]) -> dict[str, bytes]:
+    return {
+        b64decode(pair["key"])[len(NAMESPACE) :].decode(): b64decode(pair.get("value", ""))
+        for each in ranges
+        for pair in each.get("kvs", ())
+    }
 
 
 def _key(key: str, suffix: bytes = b"") -> str:

@@ -11,6 +11,7 @@ MAX_SWAP_BYTES = 1 << 20
 TIMEOUT_S = 3.0
 
 Values: TypeAlias = Mapping[str, bytes | None]  # None stands for an absent key
+Prefix: TypeAlias = str | tuple[str, ...]  # as for `str.startswith`
 
 
 class ControlStore(Protocol):
@@ -18,7 +19,7 @@ class ControlStore(Protocol):
 
     async def get(self, key: str) -> bytes | None: ...
 
-    async def get_all(self, prefix: str) -> dict[str, bytes]:
+    async def get_all(self, prefix: Prefix) -> dict[str, bytes]:
         """One snapshot of the keys that start with `prefix`, in order."""
 
     async def swap(self, expect: Values, write: Values) -> bool:
@@ -29,6 +30,10 @@ class ControlStore(Protocol):
         """
 
     async def close(self) -> None: ...
+
+
+def each_prefix(prefix: Prefix) -> list[str]:
+    return [prefix] if isinstance(prefix, str) else sorted(prefix)
 
 
 def check_swap(expect: Values, write: Values) -> None:

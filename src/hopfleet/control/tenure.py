@@ -77,7 +77,7 @@ class Tenure:
         self._store = store
         self._holder = holder
         self._fence = {
-            _holder_key(role): msgspec.json.encode(holder),
+            holder_key(role): msgspec.json.encode(holder),
             ERA_KEY: vacancy.seen[ERA_KEY],
         }
         self._free_at = vacancy.free_at
@@ -119,7 +119,7 @@ class Tenure:
             self._holder, term_s=left_s, released=True, era=self._fence[ERA_KEY]
         )
         with suppress(Unavailable):
-            write = {_holder_key(self.role): msgspec.json.encode(released)}
+            write = {holder_key(self.role): msgspec.json.encode(released)}
             await self._store.swap(self._fence, write)
 
     async def _renew(self) -> None:
@@ -137,8 +137,8 @@ class Tenure:
                 self.authority_until = self.held_until
 
     async def _check_fence(self) -> None:
-        now = await self._store.get_all(_PREFIX)
-        key = _holder_key(self.role)
+        key = holder_key(self.role)
+        now = await self._store.get_all((key, ERA_KEY))
         if now.get(key) != self._fence[key]:
             self._lose()
         elif now.get(ERA_KEY) != self._fence[ERA_KEY]:
@@ -155,7 +155,7 @@ class Tenure:
 
 async def holders(store: ControlStore) -> dict[str, Holder]:
     """By role, everyone who has claimed and not released. Some may be dead."""
-    prefix = _holder_key("")
+    prefix = holder_key("")
     records = await store.get_all(prefix)
     found = {key.removeprefix(prefix): _decode(value) for key, value in records.items()}
     return {role: holder for role, holder in found.items() if not holder.released}
@@ -170,18 +170,18 @@ async def wait_for_vacancy(
     return as soon as a holder seems to have failed.
     """
     loop = asyncio.get_running_loop()
-    keys = _holder_key(role), _beat_key(role), ERA_KEY
+    keys = holder_key(role), _beat_key(role), ERA_KEY
     seen: dict[str, bytes | None] = {}
     epoch, silent_s, last_read, was_blind = 0, 0.0, 0.0, False
     while True:
         with suppress(Unavailable):
-            records = await store.get_all(_PREFIX)
+            records = await store.get_all(keys)
             now = loop.time()
             before, seen = seen, {key: records.get(key) for key in keys}
             silent_s = silent_s + min(now - last_read, MAX_BLIND_S) if seen == before else 0.0
             was_blind = seen == before and (was_blind or now - last_read > MAX_BLIND_S)
             last_read = now
-            record = seen[_holder_key(role)]
+            record = seen[holder_key(role)]
             holder = _decode(record) if record else Holder(0, "", 0.0, "", released=True)
             epoch = max(epoch, holder.epoch)
             trusted = not holder.released or holder.era == seen[ERA_KEY]
@@ -210,7 +210,7 @@ async def claim(
     tenure = Tenure(store, vacancy, holder)
     while True:
         try:
-            await store.swap(vacancy.seen, {_holder_key(vacancy.role): msgspec.json.encode(holder)})
+            await store.swap(vacancy.seen, {holder_key(vacancy.role): msgspec.json.encode(holder)})
             # This also settles whether an earlier, unanswered try succeeded.
             await tenure._renew()
         except Unavailable:
@@ -221,7 +221,7 @@ async def claim(
             return tenure
 
 
-def _holder_key(role: str) -> str:
+def holder_key(role: str) -> str:
     return f"{_PREFIX}holder/{role}"
 
 

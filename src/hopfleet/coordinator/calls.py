@@ -1,23 +1,29 @@
 """The remote calls that replicas and their workers answer, apart from the stores' own."""
 
 from enum import StrEnum
+from typing import Annotated
 
 import msgspec
 
-from hopfleet.coordinator.state import Tally
+from hopfleet.control.tenure import Vacancy
+from hopfleet.coordinator.machines import Machine
+from hopfleet.coordinator.state import Duty, Tally
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import Booking, Slots
+from hopfleet.core.directory import Directory
+from hopfleet.core.history import Memory
 from hopfleet.core.job import Copy
 from hopfleet.core.probes import Result
 from hopfleet.core.reports import RouterLoad, ShardStatus
 from hopfleet.core.status import FleetStatus, Forecast
-from hopfleet.net import Method, Role
+from hopfleet.net import PLANNERS, Method, Role
 from hopfleet.shard.reports import Advice, Report
 
 MAX_NEWS_BYTES = 256 << 20
 MAX_LISTING_BYTES = 256 << 20
 
 _STAFF = Role.COORDINATOR, Role.OPERATOR
+_ROUTED = *PLANNERS, Role.OPERATOR
 
 
 class Command(StrEnum):
@@ -46,6 +52,37 @@ class Health(msgspec.Struct):
     trouble: str | None = None  # why it leaves its work to others, or a child of it keeps failing
     cut_from: list[str] = []  # replicas that are running, and that it cannot reach
     control: str | None = None
+    release: str | None = None
+
+
+class Joining(msgspec.Struct):
+    name: str
+    address: str
+
+
+class Briefing(msgspec.Struct):
+    replica: str
+    directory: Directory | None  # for the worker's relay, if this replica knows it
+
+
+class WorkerReport(msgspec.Struct, kw_only=True):
+    name: str
+    address: str
+    release: str
+    machine: Machine
+    speed: Annotated[float, msgspec.Meta(gt=0, le=1)] = 1.0
+    trouble: str | None = None  # why it takes no work
+    memories: set[Memory] = set()  # of the agents on its relay
+    is_down: bool = False  # a replica says so of its last report
+
+    @property
+    def is_fit(self) -> bool:
+        return not (self.is_down or self.trouble)
+
+
+class Offer(msgspec.Struct):
+    duty: Duty
+    vacancy: Vacancy  # `free_at` counts from now
 
 
 class Passed(msgspec.Struct, array_like=True):
@@ -74,7 +111,7 @@ class Consultation(msgspec.Struct):
     report: Report
 
 
-class WorkerStatus(msgspec.Struct):
+class ShardReport(msgspec.Struct):
     shard: ShardStatus
     vantages: list[str]
     share: float
@@ -92,19 +129,31 @@ LEADS = Method("replica.leads", type(None), bool, callers=_STAFF)
 HEALTH = Method("replica.health", type(None), Health)
 SHOWN = Method("replica.shown", Shown, type(None))
 CONTROL = Method("replica.control", type(None), str)  # which kind of control store it follows
-REACHES = Method("replica.reaches", str, bool, callers=_STAFF)  # an address
-PASS_ON = Method("replica.pass_on", Passed, msgspec.Raw, callers=_STAFF, max_bytes=MAX_NEWS_BYTES)
+REACHES = Method("replica.reaches", str, bool, callers=_ROUTED)  # an address
+PASS_ON = Method("replica.pass_on", Passed, msgspec.Raw, callers=_ROUTED, max_bytes=MAX_NEWS_BYTES)
 COPY = Method("replica.copy", type(None), Copy)
 STAGE = Method("replica.stage", int, str)
 TAKE_INPUTS = Method("replica.take_inputs", type(None), bool)  # whether workers are due
 
+CREW = Method("replica.crew", type(None), list[WorkerReport])
+JOIN = Method("replica.join", Joining, bool, callers={Role.WORKER})  # whether it is reached
+
+# Workers.
+BRIEF = Method("worker.brief", Briefing, WorkerReport)
+OFFER = Method("worker.offer", Offer, type(None))
+
 # All that a replica passes on for an operator, since it does so with its own certificate.
 FOR_OPERATORS = COMMAND, RELOAD_FROM, FLEET_STATUS, FORECAST, IDENTITIES, LEADS
 
-# Workers. The number is the round that the caller means.
-BOOK = Method("keeper.book", RoundBooking, Slots, max_bytes=MAX_NEWS_BYTES)
-CONSULT = Method("keeper.consult", Consultation, Advice, max_bytes=MAX_NEWS_BYTES)
+# Shards and the keeper. The number is the round that the caller means.
+LEAVE = Method("role.leave", int, type(None))
+BOOK = Method("keeper.book", RoundBooking, Slots, callers=PLANNERS, max_bytes=MAX_NEWS_BYTES)
+CONSULT = Method("keeper.consult", Consultation, Advice, callers=PLANNERS, max_bytes=MAX_NEWS_BYTES)
 DONE = Method("shard.done", int, bool)
-SHARD_STATUS = Method("shard.status", int, WorkerStatus)
-SHARD_IDENTITIES = Method("shard.identities", int, list[RouterLoad], max_bytes=MAX_LISTING_BYTES)
+SHARD_STATUS = Method("shard.status", int, ShardReport)
+SHARD_IDENTITIES = Method(
+    "shard.identities", int, list[RouterLoad], callers=PLANNERS, max_bytes=MAX_LISTING_BYTES
+)
 TRACE = Method("shard.trace", Trace, list[Result])
+
+FOR_WORKERS = BOOK, CONSULT, SHARD_IDENTITIES  # all that a replica passes on for one

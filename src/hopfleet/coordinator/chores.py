@@ -17,6 +17,7 @@ from hopfleet.core.errors import InputError
 from hopfleet.core.findings import Findings
 from hopfleet.core.job import Job
 from hopfleet.maps.build import build
+from hopfleet.maps.limits import FILE as LIMITS
 from hopfleet.maps.limits import read_limits
 from hopfleet.maps.manifest import Manifest, read_manifest
 from hopfleet.maps.reader import Map
@@ -35,17 +36,25 @@ async def saved_job(store: Store, number: int) -> Job:
     return job
 
 
-async def last_map(store: Store, version: int, held: AsyncExitStack) -> Path | None:
+async def last_map(
+    store: Store, version: int, held: AsyncExitStack, *, is_cached: bool = False
+) -> Path | None:
     """The directory of the map that a round starts from, for as long as `held` is open."""
     if not version:
         return None
+    only = _is_planned_from if is_cached else None
     try:
-        directory = await held.enter_async_context(store.open_map(version))
+        directory = await held.enter_async_context(store.open_map(version, only))
         Map(directory)
     except (InputError, NotKept) as error:  # such as a format from before an upgrade
         log.warning("this round does without the last map: %s", error)
         return None
     return directory
+
+
+def _is_planned_from(file: str) -> bool:
+    """The Parquet tables are for users, and the index has all that they say."""
+    return file == LIMITS or not file.endswith(".parquet")
 
 
 async def publish(config: Config, replica: str, epoch: int, state: State) -> Manifest:

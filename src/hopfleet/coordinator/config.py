@@ -1,31 +1,36 @@
 """What every process of a fleet is told at its start."""
 
 import dataclasses
-import os
+import random
+from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Annotated, Literal
 from urllib.parse import urlsplit
 
 import msgspec
-import psutil
 from msgspec import Meta
+from msgspec.structs import replace
 
 from hopfleet.control.daemon import Member
 from hopfleet.control.embedded import EmbeddedStore
 from hopfleet.control.store import ControlStore
+from hopfleet.coordinator.machines import Machine, this_machine
+from hopfleet.coordinator.proxy import ProxiedStore
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Budget, Job, Schedule, Settings, Vantage
 from hopfleet.events.log import EventLog
 from hopfleet.inputs import load_job, read_vantages
 from hopfleet.net import TlsNetwork, coordinator_file, join_address, split_address
-from hopfleet.net.identity import etcd_file
-from hopfleet.shard.shard import shard_count
+from hopfleet.net.identity import etcd_file, worker_file
+from hopfleet.shard.shard import shard_count, shards_that_fit
 from hopfleet.store import KeptMaps, Store
 from hopfleet.store.chain import kept_chain
 
-MAX_SHARDS = 64
+MAX_SHARDS = 256  # a probe's id has eight bits for its shard
+SHARDS_PER_CORE = 0.75  # of a worker, which may also run the keeper or a relay
 MAX_REPLICAS = 7
+NAME_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9_-]{0,62}$"  # of replicas and workers
 
 # Counted from a replica's `port`.
 _CONTROL_PORTS = 1, 2, 3
@@ -63,9 +68,17 @@ class JobFiles(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
         )
         files = self.targets, self.vantages, self.routers, self.blocklist
         job = load_job(*files, settings, self.watch, self.origins)
-        machine = len(os.sched_getaffinity(0)), psutil.virtual_memory().total
-        shards = self.shards or min(shard_count(job, *machine), MAX_SHARDS)
-        return dataclasses.replace(job, settings=msgspec.structs.replace(settings, shards=shards))
+        settings = replace(
+            settings, shards=self.shards or fitting_shards(job), is_elastic=not self.shards
+        )
+        return dataclasses.replace(job, settings=settings)
+
+
+def fitting_shards(job: Job, workers: Sequence[Machine] = ()) -> int:
+    """As many as the job is worth, and as this machine or the workers have room for."""
+    here = this_machine()
+    room = sum(shards_that_fit(job, w.cores * SHARDS_PER_CORE, w.memory_bytes) for w in workers)
+    return min(shard_count(job, here.cores, here.memory_bytes, room), MAX_SHARDS)
 
 
 class Replica(msgspec.Struct, frozen=True):
@@ -75,9 +88,14 @@ class Replica(msgspec.Struct, frozen=True):
     worker_port: int = 0  # the keeper's, and the shards' follow it; 0 for any free ones
     api: str | None = None
 
-    def worker_address(self, place: int) -> str:
-        host, _ = split_address(self.address)
-        return join_address(host, self.worker_port and self.worker_port + place)
+
+class Worker(msgspec.Struct, frozen=True):
+    """No file lists it: this comes from its own command line."""
+
+    name: str
+    address: str
+    worker_port: int  # as a replica's
+    cores: int | None  # None for all
 
 
 class Config(msgspec.Struct, frozen=True, kw_only=True):
@@ -93,6 +111,7 @@ class Config(msgspec.Struct, frozen=True, kw_only=True):
     webhook: str | None = None  # the URL to which events are posted
     run: str = ""  # tells one `hopfleet map` on a state from the next
     source: Path | None = None  # the file that this was read from
+    worker: Worker | None = None  # on one, itself
 
     @property
     def names(self) -> tuple[str, ...]:
@@ -115,10 +134,18 @@ class Config(msgspec.Struct, frozen=True, kw_only=True):
         raise InputError(f"{self.job.vantages}: no vantage is named {name!r}")
 
     def network(self) -> TlsNetwork:
-        return TlsNetwork(coordinator_file(self.credentials))
+        return TlsNetwork((worker_file if self.worker else coordinator_file)(self.credentials))
+
+    def role_address(self, name: str, place: int) -> str:
+        """Where a replica or a worker runs the role that has this place in its duty."""
+        machine = self.worker or self.replica(name)
+        host, _ = split_address(machine.address)
+        return join_address(host, machine.worker_port and machine.worker_port + place)
 
     def control_store(self, near: str, *, alone: bool = False) -> ControlStore:
         """Through the member of the replica `near`, and unless `alone`, the others if it fails."""
+        if self.worker:
+            return ProxiedStore(self.network(), random.sample(self.addresses, len(self.replicas)))
         if self.control == "embedded":
             return EmbeddedStore(self.network(), self.replicas[0].member.client)
         from hopfleet.control.etcd import EtcdStore  # its HTTP client is slow to import
@@ -134,7 +161,7 @@ class Config(msgspec.Struct, frozen=True, kw_only=True):
         return Store(self.network(), self.addresses, self.store_dir(name), beside)
 
     def store_dir(self, name: str) -> Path:
-        return self.data / name / _STORE
+        return self.data / f"{name}.cache" if self.worker else self.data / name / _STORE
 
     @property
     def schedule(self) -> Schedule:
@@ -172,7 +199,7 @@ def checked_url(url: str | None, place: str) -> str | None:
 
 
 class _ReplicaTable(msgspec.Struct, forbid_unknown_fields=True):
-    name: Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_-]{0,62}$")]
+    name: Annotated[str, Meta(pattern=NAME_PATTERN)]
     host: str
     port: Annotated[int, Meta(ge=1, lt=0xFFFF - _FIRST_WORKER_PORT - MAX_SHARDS)] = 7400
     api: str | None = None

@@ -7,7 +7,7 @@ replica, or operator, that reaches a majority.
 
 import asyncio
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 import msgspec
@@ -31,7 +31,12 @@ from hopfleet.net.wire import Reply, Request
 REACH_S = 2.0
 HEAD_START_S = 0.5  # of the direct way
 RETURN_S = 5.0  # between tries of the direct way, while on a detour
-MAX_CLIENTS = 256
+MAX_CLIENTS = 1024
+
+_PASSED_ON = {
+    Role.OPERATOR: {each.name for each in calls.FOR_OPERATORS},
+    Role.WORKER: {each.name for each in calls.FOR_WORKERS},
+}
 
 
 async def reaches(client: Client) -> bool:
@@ -107,10 +112,15 @@ class Route:
 
 
 class Junction:
-    """A replica's part in others' detours. It calls only the replicas' own hosts."""
+    """A replica's part in others' detours. It calls only replicas' and workers' hosts."""
 
-    def __init__(self, network: Network, replicas: Sequence[str]) -> None:
-        self._network = network
+    def __init__(
+        self,
+        network: Network,
+        replicas: Sequence[str],
+        has_worker: Callable[[str], bool] = lambda _: False,
+    ) -> None:
+        self._network, self._has_worker = network, has_worker
         self._replicas = replicas
         self._hosts = {split_address(each)[0] for each in replicas}
         self._clients: dict[str, Client] = {}
@@ -120,17 +130,16 @@ class Junction:
         server.handle(calls.PASS_ON, self._pass_on)
 
     async def _pass_on(self, passed: calls.Passed, peer: Peer) -> msgspec.Raw:
-        is_open = any(each.name == passed.method for each in calls.FOR_OPERATORS)
-        if peer.role is not Role.COORDINATOR and not is_open:
+        if peer.role is not Role.COORDINATOR and passed.method not in _PASSED_ON[peer.role]:
             raise Denied(f"the {peer.role} role may not call {passed.method}")
         method = Method(passed.method, msgspec.Raw, msgspec.Raw, max_bytes=calls.MAX_NEWS_BYTES)
         client = self._client(passed.address, peer)
         return await client.call(method, passed.request, passed.timeout_s)
 
     def _client(self, address: str, peer: Peer) -> Client:
-        if peer.role is not Role.COORDINATOR and address not in self._replicas:
+        if peer.role is Role.OPERATOR and address not in self._replicas:
             raise Denied(f"{address} is no replica's address")
-        if split_address(address)[0] not in self._hosts:
+        if (host := split_address(address)[0]) not in self._hosts and not self._has_worker(host):
             raise Refused(f"{address} is on no replica's host")
         if address not in self._clients:
             if len(self._clients) >= MAX_CLIENTS:

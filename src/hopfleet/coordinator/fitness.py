@@ -31,7 +31,7 @@ FAR_S = 0.8 * MAX_DOUBT_S  # a round trip that leaves agents too little for thei
 PULSE_S = 0.1
 PATIENCE = 3  # checks in a row, before a flaw or a silence counts
 
-_PREFIX = "fitness/"
+FITNESS = "fitness/"
 _CRAMPED = "its disk is nearly full"
 _HANGS = "its disk does not answer"
 _STALLS = "its machine keeps stalling"
@@ -117,17 +117,17 @@ class Fitness:
             with suppress(Unavailable):
                 word = _SLOW if self._is_only_slow else _UNFIT if flaw else _FIT
                 word += secrets.token_hex(4).encode()
-                await self._view.control.swap({}, {_PREFIX + self._me.name: word})
+                await self._view.control.swap({}, {FITNESS + self._me.name: word})
             await self._hear(dict(zip(self._peers, reached, strict=True)))
             await asyncio.sleep(CHECK_S)
 
     async def _hear(self, reached: dict[str, bool]) -> None:
         words = self._words
         with suppress(Unavailable):
-            words = await self._view.control.get_all(_PREFIX)
+            words = await self._view.control.get_all(FITNESS)
         for name in self._peers:
-            word = words.get(_PREFIX + name, b"")
-            if word != self._words.get(_PREFIX + name, b""):
+            word = words.get(FITNESS + name, b"")
+            if word != self._words.get(FITNESS + name, b""):
                 self._silent[name] = 0
                 self._fit_for[name] = self._fit_for[name] + 1 if word.startswith(_FIT) else 0
                 self._able_for[name] = self._able_for[name] + 1 if word.startswith(_ABLE) else 0
@@ -151,7 +151,7 @@ class Fitness:
         """One trial at a time, or a disk that hangs would take up every thread."""
         if self._trial is None or self._trial.done():
             directory = self._view.config.store_dir(self._me.name)
-            self._trial = asyncio.create_task(asyncio.to_thread(_try_disk, directory))
+            self._trial = asyncio.create_task(asyncio.to_thread(try_disk, directory))
         await asyncio.wait([self._trial], timeout=ANSWER_S)
         flaw, self.has_full_disk = self._trial.result() if self._trial.done() else _Trial(_HANGS)
         return flaw
@@ -183,12 +183,12 @@ class Lag:
     """
 
     def __init__(self, replica: str) -> None:
-        self._ours = _PREFIX + replica
+        self._ours = FITNESS + replica
         self._words: dict[str, bytes] = {}
         self._since = {grade: Counter[str]() for grade in ((_FIT,), _ABLE)}
 
     async def read(self, control: ControlStore) -> int:
-        before, self._words = self._words, await control.get_all(_PREFIX)
+        before, self._words = self._words, await control.get_all(FITNESS)
         new = {key: word for key, word in self._words.items() if word != before.get(key)}
         for grade, since in self._since.items():
             since.update(said := [key for key, word in new.items() if word.startswith(grade)])
@@ -197,7 +197,7 @@ class Lag:
         return max((n for since in self._since.values() for n in since.values()), default=0)
 
 
-def _try_disk(directory: Path) -> _Trial:
+def try_disk(directory: Path) -> _Trial:
     if error := try_writing(directory, durably=True):
         return _Trial(f"its disk takes no writes ({error.strerror})", error.errno in FULL)
     with suppress(OSError):

@@ -13,19 +13,18 @@ from msgspec.structs import replace
 
 from hopfleet.control.tenure import Tenure, TenureLost
 from hopfleet.coordinator import chores, loading
-from hopfleet.coordinator.calls import Command, Obeyed
+from hopfleet.coordinator.calls import CREW, Command, Obeyed
 from hopfleet.coordinator.catalogue import Catalogue
 from hopfleet.coordinator.processes import Crashed, Died, ForkServer
 from hopfleet.coordinator.recovery import fence_loaders, reminded, squared
 from hopfleet.coordinator.state import (
-    STATE_KEY,
     Phase,
     State,
-    decode_state,
-    encode_state,
+    as_record,
     read_record,
+    state_in,
 )
-from hopfleet.coordinator.status import ask_replicas, ask_workers
+from hopfleet.coordinator.status import ask_replicas, ask_shards
 from hopfleet.coordinator.view import View
 from hopfleet.core.errors import HopfleetError, InputError, complaint
 from hopfleet.core.history import MAX_KEPT, Kept, Memory, last_editions, next_edition
@@ -160,7 +159,7 @@ class Leader:
             await asyncio.sleep(TALLY_S)
             if self._state.phase is Phase.PROBING:
                 with suppress(Unavailable):
-                    await ask_workers(self._view)
+                    await ask_shards(self._view)
                 await self._change(self._view.tallies.entered)
 
     async def _heed_workers(self) -> NoReturn:
@@ -275,7 +274,9 @@ class Leader:
             raise
 
     async def _open_round(self, *, unless_paused: bool) -> None:
-        loaded = await self._chore("loader", loading.prepare, before := self._state)
+        crew = await self._view.ask(self._config.replica(self._view.replica).address, CREW, None)
+        prepare = partial(loading.prepare, workers=[w.machine for w in crew or () if w.is_fit])
+        loaded = await self._chore("loader", prepare, before := self._state)
         round = loaded.round
         assert round
         async with self._starting:
@@ -367,7 +368,7 @@ class Leader:
 
     async def _take_office(self) -> None:
         record, _ = await _insist(partial(read_record, self._view.control))
-        state = decode_state(record) or State()
+        state = state_in(record) or State()
         await fence_loaders(self._store, self._tenure.epoch, state.used)
         now = await self._store.incarnations()
         if self._config.source and state.is_from_before(now, len(self._config.replicas)):
@@ -399,9 +400,8 @@ class Leader:
     async def _change(self, change: Callable[[State], State]) -> None:
         async def write(state: State) -> State | None:
             record, era = await read_record(self._view.control)
-            wanted = encode_state(state := replace(state, era=era))
-            expect, new = {STATE_KEY: record}, {STATE_KEY: wanted}
-            return state if wanted == record or await self._tenure.swap(expect, new) else None
+            wanted = as_record(state := replace(state, era=era))
+            return state if wanted == record or await self._tenure.swap(record, wanted) else None
 
         async with self._changing:
             writing = partial(write, change(self._state))

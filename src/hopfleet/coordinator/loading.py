@@ -18,10 +18,11 @@ from msgspec.structs import replace
 
 from hopfleet.coordinator import calls
 from hopfleet.coordinator.catalogue import Catalogue
-from hopfleet.coordinator.config import Config
+from hopfleet.coordinator.config import Config, fitting_shards
 from hopfleet.coordinator.copies import Edit, Survey, fingerprint, look
 from hopfleet.coordinator.detours import Route
 from hopfleet.coordinator.forecast import forecast
+from hopfleet.coordinator.machines import Machine
 from hopfleet.coordinator.state import Phase, Round, State
 from hopfleet.core.blocklist import Blocklist
 from hopfleet.core.errors import InputError
@@ -59,11 +60,16 @@ class Wanted(NamedTuple):
     notes: tuple[str, ...] = ()
 
 
-async def prepare(config: Config, replica: str, _epoch: int, state: State) -> Loaded:
+async def prepare(
+    config: Config, replica: str, _epoch: int, state: State, workers: Sequence[Machine] = ()
+) -> Loaded:
     """Stage the inputs as the next round's job."""
     number = max(state.next_round, config.only_round or 0)
     loader = _Loader(config, replica, state)
     job, source, _ = await loader.wanted(await loader.saved(), asked=False)
+    if job.settings.is_elastic:
+        settings = replace(job.settings, shards=fitting_shards(job, workers))
+        job = dataclasses.replace(job, settings=settings)
     name = await config.store(replica).stage_job(number, job := _starting(job))
     round = Round(number, Phase.PROBING, job.settings.started, job.settings.shards)
     return Loaded(round, job.schedule, source, (), ((number, name),), loader.unread)
@@ -134,6 +140,7 @@ def revised(job: Job, wanted: Job) -> Job:
             budget=wanted.settings.budget,
             share=wanted.settings.share,
             packet_too_big=wanted.settings.packet_too_big,
+            monitor=wanted.settings.monitor,
         ),
     )
 

@@ -12,11 +12,11 @@ from typing import NoReturn
 
 import msgspec
 
-from hopfleet.control.tenure import TERM_S, Tenure, Vacancy, claim
+from hopfleet.control.tenure import ERA_KEY, TERM_S, Tenure, Vacancy, claim, holder_key
 from hopfleet.coordinator.config import Config
-from hopfleet.coordinator.fitness import Lag
+from hopfleet.coordinator.fitness import FITNESS, Lag
 from hopfleet.coordinator.mirror import Mirror
-from hopfleet.coordinator.state import KEEPER, Duty, Seat, State, read_seats, read_state
+from hopfleet.coordinator.state import KEEPER, STATE_KEY, Duty, Seat, State, read_seats, read_state
 from hopfleet.net import Unavailable
 from hopfleet.store import Highest, Pause
 
@@ -26,6 +26,9 @@ MOST_LAG = 20  # of its replica; the replica itself would have acted long before
 STUCK_S = 120.0  # far beyond a planner's longest step
 RECOVERY_S = 3600.0  # the same for a worker's start, while that keeps a core busy
 IDLE_SHARE = 0.02  # of a core: a process that only waits uses less
+
+# Nothing of other shards, or the store's load would grow with the square of their number.
+_FOLLOWED = STATE_KEY, ERA_KEY, holder_key(KEEPER), FITNESS
 
 log = logging.getLogger(__name__)
 
@@ -77,13 +80,13 @@ class Mandate:
         control = self._config.control_store(self._seat.replica)
         payload = msgspec.json.encode(self._seat).decode()
         if (tenure := await claim(control, vacancy, payload, floor=floor)) is None:
-            _stop("another took the role first")
+            stop("another took the role first")
         self.tenure = tenure
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._watch(Mirror(control)))
+            tasks.create_task(self._watch(Mirror(control, _FOLLOWED)))
             tasks.create_task(self._feel_pulse())
             await tenure.keep()
-            _stop("another holds its role")
+            stop("another holds its role")
 
     async def _feel_pulse(self) -> NoReturn:
         """In turns and not by the clock: a process that was frozen as a whole is not stuck.
@@ -109,9 +112,9 @@ class Mandate:
                 await control.refresh()
                 self.state = state = await read_state(control)
                 if state.duty != self._duty:
-                    _stop("its round is over")
-                if await lag.read(control) > MOST_LAG:
-                    _stop("its replica is in trouble, and others are not")
+                    stop("its round is over")
+                if not self._config.worker and await lag.read(control) > MOST_LAG:
+                    stop("its replica is in trouble, and others are not")
                 if not self._claimed.done():
                     self.revision = state.revision  # the worker has yet to read the job
                     self._claimed.set_result(None)
@@ -129,6 +132,6 @@ def _others_cpu_s() -> float:
     return time.process_time() - time.thread_time()
 
 
-def _stop(reason: str) -> NoReturn:
+def stop(reason: str) -> NoReturn:
     log.info("stopping: %s", reason)
     os._exit(0)

@@ -3,7 +3,7 @@
 import math
 import time
 
-from hopfleet.control.store import ControlStore, Values
+from hopfleet.control.store import ControlStore, Prefix, Values
 from hopfleet.net import Unavailable
 
 STALE_S = 0.5
@@ -15,14 +15,14 @@ class Mirror:
     That is enough to wait for a vacancy on, because the claim is a swap that checks it again.
     """
 
-    def __init__(self, store: ControlStore) -> None:
-        self._store = store
+    def __init__(self, store: ControlStore, prefix: Prefix = "") -> None:
+        self._store, self._prefix = store, prefix
         self._records: dict[str, bytes] = {}
         self._asked_at = self._answered_at = -math.inf
 
     async def refresh(self) -> None:
         asked_at = time.monotonic()
-        records = await self._store.get_all("")
+        records = await self._store.get_all(self._prefix)
         if asked_at >= self._asked_at:  # or a slow answer would undo a newer one
             self._records, self._asked_at, self._answered_at = records, asked_at, time.monotonic()
 
@@ -33,7 +33,7 @@ class Mirror:
     async def get(self, key: str) -> bytes | None:
         return (await self.get_all(key)).get(key)
 
-    async def get_all(self, prefix: str) -> dict[str, bytes]:
+    async def get_all(self, prefix: Prefix) -> dict[str, bytes]:
         if not self.fresh:
             raise Unavailable("the control store has not answered lately")
         return {key: value for key, value in self._records.items() if key.startswith(prefix)}

@@ -155,6 +155,9 @@ class ForkServer:
         recent = (each for each in self._failures.values() if time.monotonic() < each.at + RECENT_S)
         return next((each.cause for each in recent if each.in_a_row >= MAX_FAILURES), None)
 
+    def pids(self) -> list[int]:
+        return [pid for pid in self._children if pid != self._pid]
+
     def listing(self) -> list[Process]:
         helpers = [
             Process("helper", f"{each.name}.helper-{n}", pid)

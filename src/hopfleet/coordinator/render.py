@@ -1,10 +1,11 @@
 """Status and forecasts, for a person at a terminal."""
 
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from datetime import datetime, timedelta
 
 from hopfleet.core.reports import RouterLoad
-from hopfleet.core.status import FleetStatus, Forecast, ReplicaStatus, RoundStatus
+from hopfleet.core.status import FleetStatus, Forecast, ReplicaStatus, RoundStatus, WorkerStatus
 from hopfleet.maps.render import table
 
 MAX_ROWS = 10
@@ -20,6 +21,10 @@ def status(fleet: FleetStatus) -> Iterator[str]:
         agents += f"; no replies reach {_some(deaf)}"
     if blind := [agent.name for agent in fleet.agents if agent.blind]:
         agents += f"; a filter blinds {_some(blind)}"
+    releases = Counter(agent.release for agent in fleet.agents if agent.release)
+    for n, (release, count) in enumerate(releases.most_common()):
+        names = [agent.name for agent in fleet.agents if agent.release == release]
+        agents += f"; release {release} on {_some(names) if n else count}"
     upcoming = _moment(fleet.next_round) if fleet.next_round else "on request"
     rows = [
         ("latest map", fleet.version or "none"),
@@ -31,9 +36,12 @@ def status(fleet: FleetStatus) -> Iterator[str]:
     yield from table(rows, indent="")
     yield "\nreplicas"
     yield from table(
-        (each.name, each.state, _room(each), "leader" * each.leader, _shards(each.shards))
-        for each in fleet.replicas
+        (r.name, r.state, r.release or "", _room(r), "leader" * r.leader, _shards(r.shards))
+        for r in fleet.replicas
     )
+    if fleet.workers:
+        yield "\nworkers"
+        yield from table(map(_worker, fleet.workers))
     if fleet.round and fleet.round.hottest:
         yield f"\nhottest routers; the fleet may use {fleet.share:.0%} of each budget"
         yield from routers(fleet.round.hottest[:MAX_ROWS], fleet.time)
@@ -96,6 +104,12 @@ def _round(round: RoundStatus) -> Iterator[tuple[str, str]]:
         held = sorted((each for each in round.hottest if each.waiting), key=lambda r: -r.waiting)
         names = ", ".join(each.name or each.identity for each in held[:3])
         yield "late", f"by {_span(round.late_s)}" + (f", held up by {names}" if names else "")
+
+
+def _worker(worker: WorkerStatus) -> tuple[str, ...]:
+    roles = "keeper" * worker.keeper, "relay" * worker.relay, _shards(worker.shards)
+    machine = worker.name, worker.state, worker.release or "", f"{worker.cores} cores"
+    return *machine, ", ".join(filter(None, roles))
 
 
 def _some(names: Sequence[str]) -> str:

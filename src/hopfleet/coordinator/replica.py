@@ -17,21 +17,25 @@ from hopfleet.coordinator import calls, loading
 from hopfleet.coordinator.blocklists import Blocklists, read_blocks
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.copies import look
+from hopfleet.coordinator.crew import Crew
 from hopfleet.coordinator.detours import Junction
 from hopfleet.coordinator.events import EventWriter, mount_events
 from hopfleet.coordinator.fitness import ANSWER_S, FAR_S, Fitness
 from hopfleet.coordinator.leader import Leader
-from hopfleet.coordinator.processes import Died, ForkServer, Process
+from hopfleet.coordinator.processes import ForkServer, Process
+from hopfleet.coordinator.proxy import mount_proxy
 from hopfleet.coordinator.roster import Basis, Roster, store_list
 from hopfleet.coordinator.state import LEADER, STATE_KEY, Duty, Seat, succession
 from hopfleet.coordinator.status import gather_identities, gather_status
 from hopfleet.coordinator.view import View
-from hopfleet.coordinator.worker import run_worker
+from hopfleet.coordinator.worker import start_role
 from hopfleet.core.directory import Directory
 from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.job import Copy
+from hopfleet.core.release import RELEASE
 from hopfleet.core.status import Forecast
 from hopfleet.net import Peer, Refused, Server, Unavailable
+from hopfleet.relay.calls import MEMORIES
 from hopfleet.relay.relay import Relay
 from hopfleet.store import Fenced, StoreServer
 from hopfleet.store.transfer import together
@@ -78,6 +82,7 @@ class _Replica:
         self._own_member = config.control_store(name, alone=True)
         self._has_member = False
         self._fitness = Fitness(self._view)
+        self._crew = Crew(self._view, self._directory)
         self._leader: Leader | None = None
         self._events: EventWriter | None = None
         self._map_dir: str | None = None
@@ -93,9 +98,12 @@ class _Replica:
         self._roster.mount(server)
         relay = Relay(self._name, view.network, self._directory)
         relay.mount(server)
+        self._crew.mount(server)
+        mount_proxy(server, view.control, lambda: view.mirror.fresh)
+        server.handle(MEMORIES, lambda *_: relay.memories() | self._crew.memories())
         Blocklists(view, partial(self._aside, "blocklist", read_blocks)).mount(server)
-        Junction(view.network, self._config.addresses).mount(server)
         mount_events(server, view, lambda: self._events)
+        Junction(view.network, self._config.addresses, self._crew.has_host).mount(server)
         server.handle(calls.HEALTH, lambda *_: self._health())
         server.handle(calls.SHOWN, self._note_shown)
         server.handle(calls.COPY, lambda *_: self._copy())
@@ -142,7 +150,9 @@ class _Replica:
             await together([storing, self._roster.run()])
 
     def _directory(self) -> Directory | None:
-        return None if self._fitness.is_too_far else self._view.directory()
+        if self._fitness.is_too_far:
+            return None
+        return msgspec.structs.replace(self._view.directory(), relays=self._crew.relays())
 
     async def _health(self) -> calls.Health:
         directory = self._config.store_dir(self._name)
@@ -156,7 +166,7 @@ class _Replica:
             health = calls.Health("disk failing")
         else:
             health = calls.Health("up" if serving else "catching up")
-        health.trouble = self._fitness.flaw or self._children.failing
+        health.trouble, health.release = self._fitness.flaw or self._children.failing, RELEASE
         health.cut_from, health.control = self._fitness.cut_from, self._config.control
         with suppress(OSError):
             health.disk_bytes, _, health.disk_free_bytes = shutil.disk_usage(directory)
@@ -260,7 +270,9 @@ class _Replica:
         chain = self._view.store.events(tenure.epoch)
         self._events = EventWriter(self._config, chain, lambda: leader.leads)
         try:
-            await together([leader.run(), self._events.run(), keep(), stay_fit()])
+            await together(
+                [leader.run(), self._events.run(), self._crew.rebalance(), keep(), stay_fit()]
+            )
         except (HopfleetError, OSError) as error:
             log.warning("no longer the leader: %s", error)
         self._leader = self._events = None
@@ -296,7 +308,9 @@ class _Replica:
                 if worker:
                     worker.cancel()
                     await asyncio.wait([worker])
-                worker = group.create_task(self._work(duty, vacancy))
+                if not await self._crew.place(duty, vacancy):
+                    starting = start_role(self._children, self._config, self._name, duty, vacancy)
+                    worker = group.create_task(starting)
                 await asyncio.sleep(TERM_S)  # its time to claim the role
 
     def _turn(self, duty: Duty, role: str) -> int:
@@ -310,16 +324,6 @@ class _Replica:
     async def _is_record_sound(self) -> bool:
         state, incarnations = self._view.state, await self._view.store.incarnations()
         return not state.is_from_before(incarnations, len(self._config.replicas))
-
-    async def _work(self, duty: Duty, vacancy: Vacancy) -> None:
-        kind = vacancy.role.partition("-")[0]
-        work = partial(run_worker, self._config, self._name, duty, vacancy)
-        try:
-            await self._children.run(kind, f"{self._name}.{vacancy.role}", work)
-        except Died:
-            log.info("the worker for %s has ended", vacancy.role)
-        except HopfleetError as error:
-            log.warning("%s", error)
 
     async def _hold_final_map(self) -> None:
         if (version := self._config.only_round) is None:

@@ -11,7 +11,7 @@ from hopfleet.coordinator.state import LEADER
 from hopfleet.coordinator.view import View
 from hopfleet.core.events import Event, Monitoring, Reading
 from hopfleet.events.log import MAX_PAGE, Page, Query
-from hopfleet.net import Method, Unavailable
+from hopfleet.net import PLANNERS, Method, Unavailable
 from hopfleet.net.wire import Reply, Request
 
 MAX_BYTES = 64 << 20
@@ -24,8 +24,8 @@ class Report(msgspec.Struct):
     readings: list[Reading]
 
 
-REPORT = Method("events.report", Report, type(None), max_bytes=MAX_BYTES)
-OPEN = Method("events.open", type(None), list[Event], max_bytes=MAX_BYTES)
+REPORT = Method("events.report", Report, type(None), callers=PLANNERS, max_bytes=MAX_BYTES)
+OPEN = Method("events.open", type(None), list[Event], callers=PLANNERS, max_bytes=MAX_BYTES)
 READ = Method("events.read", Query, Page, max_bytes=MAX_BYTES)
 MONITORING = Method("events.monitoring", type(None), Monitoring, max_bytes=MAX_BYTES)
 

@@ -26,6 +26,7 @@ from hopfleet.net import Unavailable
 from hopfleet.store import Pause
 
 STATE_KEY = "state/1"  # with the version of the format
+TALLIES_KEY = "tallies/1"  # apart, since every shard keeps reading the state
 LEADER = "leader"
 KEEPER = "keeper"
 # Between rounds, one shard without targets serves live traces. It has a round number of its
@@ -206,9 +207,12 @@ class State(msgspec.Struct, frozen=True):
 class Seat(msgspec.Struct, frozen=True):
     """Where a role's holder is."""
 
-    replica: str
+    replica: str  # or worker
     address: str
     round: int = 0
+
+    def is_of(self, duty: Duty) -> bool:
+        return self.round == duty.round
 
 
 def shard_role(index: int) -> str:
@@ -221,7 +225,7 @@ def succession(duty: Duty, role: str, seats: Mapping[str, Seat], replicas: list[
     Its last host may have failed with all its workers. Those are dealt out to the replicas with
     the fewest, so that the next failure does not take most shards.
     """
-    hosts = {r: seat.replica for r, seat in seats.items() if seat.round == duty.round}
+    hosts = {r: seat.replica for r, seat in seats.items() if seat.is_of(duty)}
     failed = hosts.get(role)
     weights = dict.fromkeys(duty.roles[1:], 2) | {KEEPER: 1}
     load = {host: sum(w for r, w in weights.items() if hosts.get(r) == host) for host in replicas}
@@ -234,10 +238,22 @@ def succession(duty: Duty, role: str, seats: Mapping[str, Seat], replicas: list[
     return orders[role]
 
 
-async def read_record(control: ControlStore) -> tuple[bytes | None, bytes | None]:
+async def read_record(control: ControlStore) -> tuple[dict[str, bytes | None], bytes | None]:
     """The stored state and the store's era, in one snapshot."""
-    records = await control.get_all("")
-    return records.get(STATE_KEY), records.get(ERA_KEY)
+    records = await control.get_all((STATE_KEY, TALLIES_KEY, ERA_KEY))
+    return {key: records.get(key) for key in (STATE_KEY, TALLIES_KEY)}, records.get(ERA_KEY)
+
+
+def as_record(state: State) -> dict[str, bytes | None]:
+    orders = state.with_round(tallies={}) if state.round else state
+    return {STATE_KEY: encode_state(orders), TALLIES_KEY: encode_state(State(round=state.round))}
+
+
+def state_in(record: Mapping[str, bytes | None]) -> State | None:
+    state, counted = decode_state(record[STATE_KEY]), decode_state(record[TALLIES_KEY])
+    if state and counted and counted.round and counted.latest_round == state.latest_round:
+        return state.with_round(tallies=counted.round.tallies)
+    return state
 
 
 def encode_state(state: State) -> bytes:
@@ -260,7 +276,7 @@ def decode_state(record: bytes | None) -> State | None:
 async def read_state(control: ControlStore) -> State:
     """Linearizable. A record from an earlier era may be an old copy, so it does not count."""
     record, era = await read_record(control)
-    if (state := decode_state(record)) is None or state.era != era:
+    if (state := state_in(record)) is None or state.era != era:
         raise Unavailable("no leader has taken office yet")
     return state
 

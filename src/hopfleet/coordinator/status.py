@@ -3,19 +3,21 @@
 import asyncio
 import time
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 
 from msgspec.structs import replace
 
 from hopfleet.coordinator import calls, pace
 from hopfleet.coordinator.config import Replica
-from hopfleet.coordinator.state import LEADER, STANDBY, Phase, Round, State
+from hopfleet.coordinator.crew import relays_among
+from hopfleet.coordinator.state import KEEPER, LEADER, STANDBY, Phase, Round, State
 from hopfleet.coordinator.tallies import Tallies
 from hopfleet.coordinator.view import ASK_TIMEOUT_S, REFRESH_S, View
 from hopfleet.core.reports import RouterLoad, ShardStatus
-from hopfleet.core.status import AgentStatus, FleetStatus, ReplicaStatus, RoundStatus
+from hopfleet.core.status import AgentStatus, FleetStatus, ReplicaStatus, RoundStatus, WorkerStatus
 from hopfleet.net import Unavailable
+from hopfleet.relay.calls import RELEASES
 from hopfleet.store.server import ROOM_BYTES
 
 MAX_HOTTEST = 50
@@ -26,7 +28,7 @@ LISTING_TIMEOUT_S = 20.0
 _DOWN = calls.Health("down")
 
 
-async def ask_workers(view: View) -> list[calls.WorkerStatus]:
+async def ask_shards(view: View) -> list[calls.ShardReport]:
     """The shards that answer in time. The view's tallies take note of them."""
     round = view.directory().round
     answers = await view.ask_shards(calls.SHARD_STATUS, STATUS_TIMEOUT_S)
@@ -39,6 +41,40 @@ async def ask_workers(view: View) -> list[calls.WorkerStatus]:
 async def ask_replicas(view: View) -> list[calls.Health]:
     asking = (view.ask(each.address, calls.HEALTH, None) for each in view.config.replicas)
     return [answer or _DOWN for answer in await asyncio.gather(*asking)]
+
+
+async def _ask_crew(view: View) -> tuple[list[calls.WorkerReport], dict[str, str]]:
+    """The workers that any replica knows, and the release of each agent that is on a relay."""
+    replicas = view.config.addresses
+    told, releases = await asyncio.gather(
+        asyncio.gather(*(view.ask(each, calls.CREW, None) for each in replicas)),
+        _ask_releases(view, replicas),
+    )
+    reports = sorted((each for some in told for each in some or ()), key=lambda r: not r.is_down)
+    crew = [each for _, each in sorted({each.name: each for each in reports}.items())]
+    return crew, releases | await _ask_releases(view, relays_among(crew))
+
+
+async def _ask_releases(view: View, relays: Sequence[str]) -> dict[str, str]:
+    told = await asyncio.gather(*(view.ask(each, RELEASES, None) for each in relays))
+    return {name: release for each in told if each for name, release in each.items()}
+
+
+def _workers(view: View, crew: Sequence[calls.WorkerReport]) -> Iterator[WorkerStatus]:
+    keeper, seats, relays = view.seats.get(KEEPER), view.shards(), relays_among(crew)
+    keeps = keeper.replica if keeper and view.duty and keeper.is_of(view.duty) else None
+    for each in crew:
+        state = "unfit" if each.trouble else "slow" if each.speed < 1 else "up"
+        yield WorkerStatus(
+            name=each.name,
+            state="down" if each.is_down else state,
+            keeper=each.name == keeps,
+            shards=[n for n, seat in enumerate(seats) if seat and seat.replica == each.name],
+            relay=each.address in relays,
+            cores=each.machine.cores,
+            address=each.address,
+            release=each.release,
+        )
 
 
 async def _spread_counts(view: View, round: Round | None) -> None:
@@ -65,8 +101,8 @@ async def _refresh(view: View) -> None:
 async def gather_status(view: View) -> FleetStatus:
     await _refresh(view)
     config, state, seats, leader = view.config, view.state, view.shards(), view.seats.get(LEADER)
-    workers, healths, _ = await asyncio.gather(
-        ask_workers(view), ask_replicas(view), _spread_counts(view, state.round)
+    workers, healths, (crew, releases), _ = await asyncio.gather(
+        ask_shards(view), ask_replicas(view), _ask_crew(view), _spread_counts(view, state.round)
     )
     shards = [worker.shard for worker in workers]
     alive = {name for shard in shards for name in shard.agents}
@@ -79,10 +115,10 @@ async def gather_status(view: View) -> FleetStatus:
         round=round_status(state, shards, view.tallies, now, every_s),
         next_round=state.next_start(every_s) or None,
         paused=state.paused,
-        problem=_problem(state, config.replicas, healths) or flapping(shards),
+        problem=_problem(state, config.replicas, healths) or flapping(shards) or _unfit(crew),
         share=workers[0].share if workers else config.job.share,
         agents=[
-            AgentStatus(name, name in alive, name in deaf, name in blind)
+            AgentStatus(name, name in alive, name in deaf, name in blind, releases.get(name))
             for each in workers[:1]
             for name in each.vantages
         ],
@@ -95,9 +131,11 @@ async def gather_status(view: View) -> FleetStatus:
                 disk_free_bytes=health.disk_free_bytes,
                 disk_bytes=health.disk_bytes,
                 address=replica.address,
+                release=health.release,
             )
             for replica, health in zip(config.replicas, healths, strict=True)
         ],
+        workers=list(_workers(view, crew)),
     )
 
 
@@ -117,6 +155,11 @@ def _problem(
     stuck = None if state.round and state.round.unbuilt else state.stuck
     lesser = "; ".join(filter(None, [stuck or state.outage, *troubles, *cuts]))
     return state.problem or lack_of_room(replicas, healths) or lesser or None
+
+
+def _unfit(crew: Sequence[calls.WorkerReport]) -> str | None:
+    troubled = (each for each in crew if each.trouble and not each.is_down)
+    return "; ".join(f"on {each.name}: {each.trouble}" for each in troubled) or None
 
 
 def flapping(shards: Sequence[ShardStatus]) -> str | None:

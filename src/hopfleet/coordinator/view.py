@@ -8,7 +8,7 @@ from typing import NoReturn
 
 from hopfleet.coordinator import calls
 from hopfleet.coordinator.config import API_SUFFIX, Config
-from hopfleet.coordinator.detours import Route
+from hopfleet.coordinator.detours import MAX_CLIENTS, Route
 from hopfleet.coordinator.mirror import Mirror
 from hopfleet.coordinator.state import Duty, Seat, State, read_seats, read_state, shard_role
 from hopfleet.coordinator.tallies import Tallies
@@ -19,7 +19,6 @@ from hopfleet.net.wire import Reply, Request
 REFRESH_S = 0.1
 STALE_S = 1.0
 ASK_TIMEOUT_S = 1.0
-MAX_CLIENTS = 256
 
 
 class View:

@@ -18,8 +18,8 @@ from hopfleet.coordinator.catalogue import Catalogue
 from hopfleet.coordinator.chores import last_map, saved_job
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.detours import Route
-from hopfleet.coordinator.mandate import Mandate
-from hopfleet.coordinator.processes import Died, Helper
+from hopfleet.coordinator.mandate import Mandate, stop
+from hopfleet.coordinator.processes import Died, ForkServer, Helper
 from hopfleet.coordinator.state import KEEPER, STANDBY, Duty, Phase, Seat
 from hopfleet.core._heap import use_huge_pages
 from hopfleet.core.bookings import TRACE_TIMEOUT_S, Slots
@@ -56,6 +56,20 @@ COLLECT_S = 1.0
 BOOKING_LIMITS_MS = (10, 25, 50, 100, 200, 500, 1_000)  # Bookings are counted by their wait
 
 log = logging.getLogger(__name__)
+
+
+async def start_role(
+    children: ForkServer, config: Config, host: str, duty: Duty, vacancy: Vacancy
+) -> None:
+    """Run it in a process of its own, until that ends."""
+    kind = vacancy.role.partition("-")[0]
+    work = partial(run_worker, config, host, duty, vacancy)
+    try:
+        await children.run(kind, f"{host}.{vacancy.role}", work)
+    except Died:
+        log.info("the process of %s has ended", vacancy.role)
+    except HopfleetError as error:
+        log.warning("%s", error)
 
 
 async def run_worker(config: Config, replica: str, duty: Duty, vacancy: Vacancy) -> None:
@@ -96,7 +110,7 @@ class _Worker:
     async def run(self) -> None:
         # Listening waits until the planner is ready, or hundreds of agents' handshakes would
         # hold up its recovery.
-        address = self.config.replica(self.replica).worker_address(self.place)
+        address = self.config.role_address(self.replica, self.place)
         reserved = reserve(address)
         address = join_address(split_address(address)[0], reserved.getsockname()[1])
         seat = Seat(self.replica, address, self.duty.round)
@@ -105,8 +119,10 @@ class _Worker:
         began = monotonic()
         self.job = await self._load_job()
         model = await Catalogue(self.store).model(self.mandate.state.manifest)
-        loops = await self.start(await last_map(self.store, model, self.held))
+        is_cached = self.config.worker is not None
+        loops = await self.start(await last_map(self.store, model, self.held, is_cached=is_cached))
         gc.freeze()
+        self.server.handle(calls.LEAVE, self._leave)
         await self.server.listen(address)
         log.info("ready in epoch %d after %.1f s", self.mandate.tenure.epoch, monotonic() - began)
         tasks = map(
@@ -121,6 +137,10 @@ class _Worker:
     def check_round(self, round: int) -> None:
         if round != self.duty.round:
             raise Refused(f"this worker is not in round {round}")
+
+    def _leave(self, round: int, _: Peer) -> None:
+        self.check_round(round)
+        asyncio.get_running_loop().call_soon(stop, "another machine has more room")
 
     async def _load_job(self) -> Job:
         job = await saved_job(self.store, self.duty.round % STANDBY)
@@ -228,12 +248,12 @@ class _ShardWorker(_Worker):
         self.check_round(round)
         return self.planner.done
 
-    def _status(self, round: int, _: Peer) -> calls.WorkerStatus:
+    def _status(self, round: int, _: Peer) -> calls.ShardReport:
         self.check_round(round)
         names = [vantage.name for vantage in self.job.vantages]
         status = self.planner.status(monotonic())
         status.counters |= self._waits
-        return calls.WorkerStatus(status, names, self.job.settings.share)
+        return calls.ShardReport(status, names, self.job.settings.share)
 
     async def _identities(self, round: int, _: Peer) -> list[RouterLoad]:
         if self.place > 1:

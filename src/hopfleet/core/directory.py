@@ -11,6 +11,7 @@ class Directory(msgspec.Struct, frozen=True):
     round: int = 0  # between rounds, the standby round's; 0 only when no shards are meant to run
     shards: tuple[str | None, ...] = ()  # each one's host:port, or None while it has no owner
     history: History | None = None  # None if it is not known, or the fleet keeps none
+    relays: tuple[str, ...] = ()  # workers that agents may use beside the replicas
 
     def address(self, round: int, shard: int) -> str | None:
         return self.shards[shard] if round == self.round and shard < len(self.shards) else None

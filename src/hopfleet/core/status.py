@@ -13,6 +13,18 @@ class ReplicaStatus(msgspec.Struct, kw_only=True):
     disk_free_bytes: int | None = None
     disk_bytes: int | None = None
     address: str = ""  # as for --coordinator
+    release: str | None = None  # of hopfleet, if it is known
+
+
+class WorkerStatus(msgspec.Struct, kw_only=True):
+    name: str
+    state: str  # "up", "slow", "unfit" or "down"
+    keeper: bool = False
+    shards: list[int] = []
+    relay: bool = False
+    cores: int = 0
+    address: str = ""
+    release: str | None = None
 
 
 class AgentStatus(msgspec.Struct):
@@ -20,6 +32,7 @@ class AgentStatus(msgspec.Struct):
     alive: bool
     deaf: bool = False  # it sends probes, and hears no replies
     blind: bool = False  # a router near it stops its probes, or hides what lies beyond
+    release: str | None = None
 
 
 class RoundStatus(msgspec.Struct, kw_only=True):
@@ -49,6 +62,7 @@ class FleetStatus(msgspec.Struct, kw_only=True):
     share: float = 1.0  # of each budget, the most that the fleet may use
     agents: list[AgentStatus] = []
     replicas: list[ReplicaStatus] = []
+    workers: list[WorkerStatus] = []
 
 
 class RouterForecast(msgspec.Struct, kw_only=True):

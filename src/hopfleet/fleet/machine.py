@@ -1,15 +1,22 @@
-"""`hopfleet coordinator`: one replica's processes, on a machine of their own."""
+"""`hopfleet coordinator` and `hopfleet worker`: the processes of one machine."""
 
 import asyncio
+import re
+from contextlib import suppress
 from typing import NoReturn
 
+from msgspec.structs import replace
+
 from hopfleet.control.daemon import check_etcd
-from hopfleet.coordinator.config import Config
+from hopfleet.coordinator.config import NAME_PATTERN, Config, Worker
 from hopfleet.coordinator.logs import log_to_stderr
 from hopfleet.coordinator.roster import admit
-from hopfleet.fleet.services import replica_services
+from hopfleet.core.errors import InputError
+from hopfleet.fleet.services import replica_services, worker_service
 from hopfleet.fleet.supervisor import Supervisor, exclusive
-from hopfleet.net.ports import check_free
+from hopfleet.net import join_address
+from hopfleet.net.network import host_toward
+from hopfleet.net.ports import check_free, reserve
 from hopfleet.net.tokens import webhook_key
 
 
@@ -29,3 +36,40 @@ def run_coordinator(config: Config, name: str) -> NoReturn:
             supervisor.add(replica_services(config, replica, supervisor.tell))
             while True:
                 supervisor.step()
+
+
+def run_worker(
+    config: Config, name: str, host: str | None, port: int, cores: int | None
+) -> NoReturn:
+    """With port 0, it and its roles take any free ones."""
+    if not re.fullmatch(NAME_PATTERN, name):
+        raise InputError("--name takes up to 63 letters, digits, `_` and `-`")
+    if name in config.names:
+        raise InputError(f"{config.source}: {name} is a replica's name; give the worker another")
+    host = host or _own_host(config)
+    try:
+        held = reserve(join_address(host, port))
+    except OSError as error:
+        raise InputError(f"cannot listen on {join_address(host, port)}: {error.strerror}") from None
+    address = join_address(host, held.getsockname()[1])
+    config = replace(config, worker=Worker(name, address, port and port + 1, cores))
+    config.network()  # so that bad credentials are one clear error
+    log_to_stderr(f"{name}.supervisor")
+    config.data.mkdir(parents=True, exist_ok=True)
+    with (
+        held,
+        exclusive(config.data / f"{name}.lock"),
+        Supervisor(config.data / f"{name}.processes.json") as supervisor,
+    ):
+        supervisor.add([worker_service(config, supervisor.tell)])
+        while True:
+            supervisor.step()
+
+
+def _own_host(config: Config) -> str:
+    for address in config.addresses:
+        with suppress(OSError):
+            return host_toward(address)
+    raise InputError(
+        f"{config.source}: there is no route to any replica; give --host to wait for one"
+    )

@@ -9,6 +9,7 @@ from hopfleet.agent.process import run_agent
 from hopfleet.control import embedded
 from hopfleet.coordinator.backend import FleetBackend
 from hopfleet.coordinator.config import API_SUFFIX, Config, Replica
+from hopfleet.coordinator.outpost import run_outpost
 from hopfleet.coordinator.processes import ForkServer, until_terminated
 from hopfleet.coordinator.replica import STOP_S, Note, run_replica
 from hopfleet.core.job import Vantage
@@ -37,6 +38,16 @@ def replica_services(
         serve = partial(_serve_api, config, api, replica.api)
         services.append(Service("api", api, serve, config.data / api, replica.api))
     return services
+
+
+def worker_service(config: Config, tell: Callable[[Note], None]) -> Service:
+    assert config.worker
+    name = config.worker.name
+
+    def work() -> object:
+        return run_outpost(config, ForkServer(f"{name}.forks"), tell)
+
+    return Service("worker", name, work, config.store_dir(name), config.worker.address)
 
 
 def agent_service(

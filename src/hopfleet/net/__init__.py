@@ -14,13 +14,22 @@ need more than msgspec.
 """
 
 from hopfleet.net.client import Client
-from hopfleet.net.identity import Peer, Role, agent_file, coordinator_file, etcd_file, operator_file
+from hopfleet.net.identity import (
+    PLANNERS,
+    Peer,
+    Role,
+    agent_file,
+    coordinator_file,
+    etcd_file,
+    operator_file,
+)
 from hopfleet.net.network import Network, TlsNetwork, join_address, split_address
 from hopfleet.net.ports import free_addresses
 from hopfleet.net.server import Server
 from hopfleet.net.wire import Denied, Method, Refused, RpcError, Unavailable
 
 __all__ = [
+    "PLANNERS",
     "Client",
     "Denied",
     "Method",

@@ -16,6 +16,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 from hopfleet.core import durable
 from hopfleet.core.errors import InputError
 from hopfleet.net.identity import (
+    PLANNERS,
     SERVER_NAME,
     Peer,
     Role,
@@ -25,6 +26,7 @@ from hopfleet.net.identity import (
     etcd_trust_file,
     operator_file,
     trust_file,
+    worker_file,
 )
 from hopfleet.net.network import LOOPBACK
 from hopfleet.net.tokens import WEBHOOK_PREFIX, Scope, accepted_tokens, token_file, webhook_file
@@ -47,6 +49,7 @@ def make_credentials(
         durable.make_folder(folder, 0o700)
     holders = {
         coordinator_file(directory): Peer(Role.COORDINATOR),
+        worker_file(directory): Peer(Role.WORKER),
         operator_file(directory): Peer(Role.OPERATOR),
         **{agent_file(directory, name): Peer(Role.AGENT, name) for name in agents},
     }
@@ -55,7 +58,7 @@ def make_credentials(
     if missing:
         fleet = _Authority(fleet_path, issued=coordinator_file(directory))
         for path, peer in missing.items():
-            serves = peer.role is Role.COORDINATOR
+            serves = peer.role in PLANNERS
             names: list[x509.GeneralName] = [x509.UniformResourceIdentifier(peer.uri)]
             if serves:
                 names.append(x509.DNSName(SERVER_NAME))

@@ -9,15 +9,19 @@ from pathlib import Path
 from typing import NamedTuple, Self
 from urllib.parse import quote, unquote
 
-# Only coordinators' certificates bear this name, so nobody else can pose as a server.
+# Only replicas' and workers' certificates bear this name, so nobody else can pose as a server.
 SERVER_NAME = "coordinator.hopfleet.invalid"
 MAX_STEM_BYTES = 255 - len(".partial")  # of a file's name, also while it is being written
 
 
 class Role(StrEnum):
     COORDINATOR = "coordinator"
+    WORKER = "worker"
     AGENT = "agent"
     OPERATOR = "operator"
+
+
+PLANNERS = Role.COORDINATOR, Role.WORKER  # as whom shards, the keeper and relays run
 
 
 class Peer(NamedTuple):
@@ -37,6 +41,10 @@ class Peer(NamedTuple):
 
 def coordinator_file(directory: Path) -> Path:
     return directory / "coordinator.pem"
+
+
+def worker_file(directory: Path) -> Path:
+    return directory / "worker.pem"
 
 
 def operator_file(directory: Path) -> Path:

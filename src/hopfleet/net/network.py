@@ -61,6 +61,14 @@ def listen_host(host: str) -> str:
     return "" if is_local and host.rpartition(".")[2] != "localhost" else host
 
 
+def host_toward(address: str) -> str:
+    """This machine's address on the way there. No packet is sent."""
+    family, *_, place = socket.getaddrinfo(*split_address(address), type=socket.SOCK_DGRAM)[0]
+    with socket.socket(family, socket.SOCK_DGRAM) as way:
+        way.connect(place)
+        return str(way.getsockname()[0])
+
+
 def tls_context(credentials: Path, *, server: bool = False) -> ssl.SSLContext:
     """Present the file's certificate, and trust only the file's authority."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if server else ssl.PROTOCOL_TLS_CLIENT)

@@ -27,7 +27,7 @@ from hopfleet.net.wire import (
 )
 
 # Counted by certificate, so that no agent can crowd out another.
-MAX_CONNECTIONS = {Role.AGENT: 16, Role.OPERATOR: 256, Role.COORDINATOR: 4096}
+MAX_CONNECTIONS = {Role.AGENT: 16, Role.OPERATOR: 256, Role.COORDINATOR: 4096, Role.WORKER: 4096}
 
 Handler: TypeAlias = Callable[[Request, Peer], Reply | Awaitable[Reply]]
 StreamHandler: TypeAlias = Callable[[Request, Peer, Callable[[Reply], None]], None]

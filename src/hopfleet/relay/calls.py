@@ -10,7 +10,7 @@ from hopfleet.core.directory import Directory
 from hopfleet.core.history import MAX_KEPT, History, Kept, Memory
 from hopfleet.core.job import Edition
 from hopfleet.core.probes import Ask, Grant
-from hopfleet.net import Method, Role
+from hopfleet.net import PLANNERS, Method, Role
 
 PING_S = 0.5  # of silence
 SILENT_S = 1.5  # after which a line or a trunk is not relied on
@@ -52,6 +52,10 @@ class Forwarded(msgspec.Struct, array_like=True, gc=False):
     asks: list[Post[Raw]]  # decoded one by one, so that no agent can spoil another's
 
 
+class Hello(msgspec.Struct):
+    release: Annotated[str, msgspec.Meta(pattern=r"^[\w.+-]{1,64}\Z")]
+
+
 class Enquiry(msgspec.Struct):
     history: History  # as the agent last heard it
     edition: int | None = None  # of the blocklist that it has whole
@@ -66,11 +70,14 @@ class Blocks(msgspec.Struct):
 
 
 LINE = Method("line", list[Parcel[Ask]], Delivery[Grant], callers={Role.AGENT})
-TRUNK = Method("trunk", Forwarded, list[Post[Grant]], max_bytes=MAX_TRUNK_BYTES)
+TRUNK = Method("trunk", Forwarded, list[Post[Grant]], callers=PLANNERS, max_bytes=MAX_TRUNK_BYTES)
 
 # An agent says what it remembers, and the leader asks each relay what it has been told.
 REMIND = Method("remind", Memory, type(None), callers={Role.AGENT})
 MEMORIES = Method("memories", type(None), set[Memory])
+# The same for its release, which the status shows by vantage.
+HELLO = Method("hello", Hello, type(None), callers={Role.AGENT})
+RELEASES = Method("releases", type(None), dict[str, str])
 # The same for blocks. The answer is the fleet's blocklist, unless the agent has it.
 BLOCKS: Method[Enquiry, Blocks | None] = Method(
     "blocks",
@@ -82,7 +89,9 @@ KEPT = Method("kept", History, set[Kept])
 
 # A line and a trunk for a relay, which opens nothing that it carries.
 SEALED_LINE = Method(LINE.name, list[Parcel[Raw]], Delivery[Raw], callers=LINE.callers)
-SEALED_TRUNK = Method(TRUNK.name, Forwarded, list[Post[Raw]], max_bytes=MAX_TRUNK_BYTES)
+SEALED_TRUNK = Method(
+    TRUNK.name, Forwarded, list[Post[Raw]], callers=PLANNERS, max_bytes=MAX_TRUNK_BYTES
+)
 
 
 class Outbox(Generic[T]):

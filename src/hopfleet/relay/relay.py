@@ -1,4 +1,4 @@
-"""The part of a replica that agents talk to."""
+"""The part of a replica or a worker that agents talk to."""
 
 import asyncio
 import heapq
@@ -14,13 +14,15 @@ from hopfleet.core.directory import Directory
 from hopfleet.core.history import Memory
 from hopfleet.net import Client, Network, Peer, Server, Unavailable
 from hopfleet.relay.calls import (
-    MEMORIES,
+    HELLO,
+    RELEASES,
     REMIND,
     ROW_BYTES,
     SEALED_LINE,
     SEALED_TRUNK,
     Delivery,
     Forwarded,
+    Hello,
     Outbox,
     Parcel,
     Post,
@@ -54,6 +56,9 @@ class _Line:
         now = self._clock()
         others = [a for a in self._agents if a.peer is not peer and now < a.heard_at + FORGET_S]
         self._agents = [*others, _Agent(peer, send, now)]
+
+    def has(self, peer: Peer) -> bool:
+        return any(a.peer is peer and self._clock() < a.heard_at + FORGET_S for a in self._agents)
 
     def send(self, delivery: Delivery[Raw]) -> None:
         for agent in self._agents:
@@ -94,6 +99,7 @@ class Relay:
         self._trunks: dict[int, _Trunk] = {}
         self._lines: dict[str, _Line] = {}
         self._memories: dict[str, Memory] = {}  # by vantage
+        self._hellos: dict[str, tuple[Peer, Hello]] = {}
         self._due: list[tuple[float, str]] = []  # a heap of lines
         self._ticked_at = self._forwarded_at = -math.inf
         self._ticking = self._has_asks = False
@@ -101,7 +107,11 @@ class Relay:
     def mount(self, server: Server) -> None:
         server.handle_stream(SEALED_LINE, self._hear_asks)
         server.handle(REMIND, self._hear_memory)
-        server.handle(MEMORIES, lambda *_: set(self._memories.values()))
+        server.handle(HELLO, self._hear_hello)
+        server.handle(RELEASES, lambda *_: self._releases())
+
+    def memories(self) -> set[Memory]:
+        return set(self._memories.values())
 
     async def run(self) -> NoReturn:
         """Follow the shards. While the directory cannot be read, they stay where they were."""
@@ -132,6 +142,13 @@ class Relay:
             self._announced = reach
             for line in self._lines.values():
                 line.send(Delivery([], reach))
+
+    def _hear_hello(self, hello: Hello, peer: Peer) -> None:
+        self._hellos[peer.name] = peer, hello
+
+    def _releases(self) -> dict[str, str]:
+        said = ((self._lines.get(name), *each) for name, each in self._hellos.items())
+        return {peer.name: hello.release for line, peer, hello in said if line and line.has(peer)}
 
     def _hear_memory(self, memory: Memory, peer: Peer) -> None:
         self._memories[peer.name] = memory

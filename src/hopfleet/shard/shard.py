@@ -259,8 +259,13 @@ def _part(job: Job, index: int) -> tuple[Job, int]:
     return dataclasses.replace(job, settings=replace(job.settings, shards=shards - 1)), index
 
 
-def shard_count(job: Job, cores: int, memory_bytes: float = math.inf) -> int:
-    """The default for `Settings.shards`."""
+def shard_count(job: Job, cores: int, memory_bytes: float = math.inf, elsewhere: int = 0) -> int:
+    """The default for `Settings.shards`, on one machine or with room for so many `elsewhere`."""
     work = len(job.targets) * (1 + len(job.vantages) / VANTAGES_TO_DOUBLE)
-    room = MEMORY_SHARE * memory_bytes / (SHARD_BYTES + BYTES_PER_TARGET * len(job.targets))
-    return max(1, int(min(math.ceil(work / PREFIXES_PER_SHARD), cores / CORES_PER_SHARD, room)))
+    room = max(shards_that_fit(job, cores / CORES_PER_SHARD, memory_bytes), elsewhere)
+    return max(1, min(math.ceil(work / PREFIXES_PER_SHARD), room))
+
+
+def shards_that_fit(job: Job, by_cores: float, memory_bytes: float) -> int:
+    by_memory = MEMORY_SHARE * memory_bytes / (SHARD_BYTES + BYTES_PER_TARGET * len(job.targets))
+    return max(1, int(min(by_cores, by_memory)))

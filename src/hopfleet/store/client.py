@@ -2,9 +2,10 @@
 
 import asyncio
 import logging
+import random
 import shutil
 from asyncio import to_thread
-from collections.abc import AsyncIterator, Collection, Sequence
+from collections.abc import AsyncIterator, Callable, Collection, Sequence
 from contextlib import ExitStack, asynccontextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -173,10 +174,22 @@ class Store:
         await self._merge(Marks(round=round, published=round, maps={version: bundle.digest}))
 
     @asynccontextmanager
-    async def open_map(self, version: int) -> AsyncIterator[Path]:
-        """A verified local copy, which pruning spares during the block. Raise NotKept if none."""
-        async with self._open(await self._map(version)) as directory:
+    async def open_map(
+        self, version: int, only: Callable[[str], bool] | None = None
+    ) -> AsyncIterator[Path]:
+        """A verified local copy, which pruning spares during the block. Raise NotKept if none.
+
+        A cache can fetch `only` some of its files.
+        """
+        bundle = await self._map(version)
+        part = await self._download_part(bundle, only) if only else None
+        async with self._open(part or bundle, whole=bundle) as directory:
             yield directory
+
+    async def sweep(self) -> None:
+        """Have a cache let go of what is pruned, and of parts of maps, unless they are in use."""
+        await self._merge(Marks())
+        await to_thread(self._shelf.sweep, self._marks)
 
     async def map_file(self, version: int, name: str) -> bytes:
         """One small file, without the cost of fetching or checking the rest."""
@@ -257,7 +270,8 @@ class Store:
         return bundle
 
     @asynccontextmanager
-    async def _open(self, bundle: Bundle) -> AsyncIterator[Path]:
+    async def _open(self, bundle: Bundle, whole: Bundle | None = None) -> AsyncIterator[Path]:
+        """A part that is absent or damaged gives way to the `whole`."""
         while True:
             with ExitStack() as pin:
                 if content := await self._borrow(bundle, pin):
@@ -271,6 +285,9 @@ class Store:
                 else:
                     yield self._shelf.content(bundle)
                     return
+            if whole and bundle != whole:
+                bundle = whole
+                continue
             async with self._downloads.setdefault(bundle, asyncio.Lock()):
                 await self._download(bundle)
 
@@ -303,6 +320,18 @@ class Store:
                 raise_if_unwritable(error)
                 log.info("fetching %s from %s: %s", bundle.name, client.address, error)
         await asyncio.sleep(RETRY_S)
+
+    async def _download_part(self, bundle: Bundle, only: Callable[[str], bool]) -> Bundle | None:
+        """One process of a machine fetches it for all. None if no replica has just given it."""
+        holders = [client for client, has in (await self._merge(Marks())).items() if bundle in has]
+        async with files.in_turn(self._shelf.scratch):
+            for client in random.sample(holders, len(holders)):
+                try:
+                    return await transfer.download_part(client, bundle, self._shelf, only)
+                except PASSING as error:
+                    raise_if_unwritable(error)
+                    log.info("fetching a part of %s: %s", bundle.name, error)
+        return None
 
     async def _last_holders(self, bundle: Bundle) -> list[Client]:
         """Ask every replica. One that does not answer may have the last copy, and is waited for.

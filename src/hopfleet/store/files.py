@@ -1,5 +1,6 @@
 """Removal that waits for readers in any process."""
 
+import asyncio
 import errno
 import fcntl
 import os
@@ -7,14 +8,15 @@ import shutil
 import tempfile
 import time
 import weakref
-from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from collections.abc import AsyncIterator, Iterator
+from contextlib import ExitStack, asynccontextmanager, contextmanager, suppress
 from pathlib import Path
 
 from hopfleet.core.durable import make_folder, opened
 
 # A download is many calls, and holds no pin between them.
 IDLE_S = 60.0
+TURN_POLL_S = 0.05
 
 
 @contextmanager
@@ -43,6 +45,19 @@ def pinned(path: Path) -> Iterator[None]:
         finally:
             with suppress(OSError):
                 os.utime(descriptor)
+
+
+@asynccontextmanager
+async def in_turn(folder: Path) -> AsyncIterator[None]:
+    """One process at a time. Another's turn is not awaited for ever, since it may be frozen."""
+    make_folder(folder)
+    with opened(folder) as descriptor:
+        for _ in range(round(IDLE_S / TURN_POLL_S)):
+            with suppress(BlockingIOError):
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                break
+            await asyncio.sleep(TURN_POLL_S)
+        yield
 
 
 def remove(folder: Path, scratch: Path) -> None:

@@ -4,7 +4,7 @@ from typing import Annotated, TypeAlias
 
 import msgspec
 
-from hopfleet.net import Method
+from hopfleet.net import PLANNERS, Method
 from hopfleet.store.marks import Bundle, Marks, Segment
 
 MAX_RECORD_BYTES = 32 << 20  # compressed; a busy shard's batch is a thousandth of this
@@ -107,17 +107,17 @@ class Progress(Vote):
 
 
 # Fencing, sealing, publishing, pruning, listing and gossip are all this one call.
-MERGE = Method("store.merge", Marks, Holdings, max_bytes=_MAX_MESSAGE_BYTES)
-APPEND = Method("store.append", Record, Receipt, max_bytes=_MAX_MESSAGE_BYTES)
+MERGE = Method("store.merge", Marks, Holdings, callers=PLANNERS, max_bytes=_MAX_MESSAGE_BYTES)
+APPEND = Method("store.append", Record, Receipt, callers=PLANNERS, max_bytes=_MAX_MESSAGE_BYTES)
 # A reader spreads a record that it found. No writer is acknowledged, so no fence applies.
-SPREAD = Method("store.spread", Record, Receipt, max_bytes=_MAX_MESSAGE_BYTES)
+SPREAD = Method("store.spread", Record, Receipt, callers=PLANNERS, max_bytes=_MAX_MESSAGE_BYTES)
 # Answers with the payloads of the first few.
-FETCH = Method("store.fetch", Wanted, list[bytes], max_bytes=_MAX_MESSAGE_BYTES)
-READ_INDEX = Method("store.read_index", Bundle, Index)
-READ_CHUNK = Method("store.read_chunk", Place, bytes)
+FETCH = Method("store.fetch", Wanted, list[bytes], callers=PLANNERS, max_bytes=_MAX_MESSAGE_BYTES)
+READ_INDEX = Method("store.read_index", Bundle, Index, callers=PLANNERS)
+READ_CHUNK = Method("store.read_chunk", Place, bytes, callers=PLANNERS)
 # A whole small file, checked by itself and not with the rest of its bundle.
-READ_FILE = Method("store.read_file", Place, bytes, max_bytes=_MAX_MESSAGE_BYTES)
-REMNANTS = Method("store.remnants", Bundle, list[Remnant])
-READ_REMNANT = Method("store.read_remnant", tuple[RemnantName, Place], bytes)
+READ_FILE = Method("store.read_file", Place, bytes, callers=PLANNERS, max_bytes=_MAX_MESSAGE_BYTES)
+REMNANTS = Method("store.remnants", Bundle, list[Remnant], callers=PLANNERS)
+READ_REMNANT = Method("store.read_remnant", tuple[RemnantName, Place], bytes, callers=PLANNERS)
 WRITE_CHUNK = Method("store.write_chunk", Chunk, type(None))
 INSTALL = Method("store.install", Offer, Progress)

@@ -12,7 +12,7 @@ from functools import partial
 from pathlib import Path
 from typing import NoReturn
 
-from hopfleet.net import Client, Method, Network, Peer, Server, Unavailable
+from hopfleet.net import Client, Method, Network, Peer, Role, Server, Unavailable
 from hopfleet.net.wire import Reply, Request
 from hopfleet.store import files, protocol, transfer
 from hopfleet.store.disk import Disk
@@ -20,6 +20,7 @@ from hopfleet.store.errors import PASSING, Corrupt, Fenced
 from hopfleet.store.marks import DRAFT, MAP, Bundle, Marks, Segment
 from hopfleet.store.protocol import CALL_S, Chunk, Held, Holdings, Offer, Progress, Receipt, Record
 from hopfleet.store.quorum import RETRY_S, Replicas, covers_all_saved
+from hopfleet.store.rights import as_worker
 
 REPAIR_S = 1.0  # between comparisons, with one peer after another
 COPIES_AT_ONCE = 4  # so that reading, sending and syncing overlap
@@ -51,7 +52,11 @@ class StoreServer:
         def handle(
             method: Method[Request, Reply], answer: Callable[[Disk, Request], Awaitable[Reply]]
         ) -> None:
-            server.handle(method, partial(self._answer, answer))
+            def hear(request: Request, peer: Peer) -> Awaitable[Reply]:
+                allowed = as_worker(method, request) if peer.role is Role.WORKER else request
+                return self._answer(answer, allowed)
+
+            server.handle(method, hear)
 
         handle(protocol.MERGE, self._merge)
         handle(protocol.APPEND, self._append)
@@ -127,7 +132,7 @@ class StoreServer:
         self._disk = None
 
     async def _answer(
-        self, answer: Callable[[Disk, Request], Awaitable[Reply]], request: Request, _: Peer
+        self, answer: Callable[[Disk, Request], Awaitable[Reply]], request: Request
     ) -> Reply:
         disk = self._disk
         if disk is None or not disk.sound:

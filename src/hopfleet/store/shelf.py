@@ -59,7 +59,7 @@ class Shelf:
         staged.mkdir()
         shutil.move(source, staged / _CONTENT)
         index = _describe(staged / _CONTENT)
-        bundle = Bundle(kind, number, _digest(index))
+        bundle = Bundle(kind, number, digest_of(index))
         if self._is_durable:
             self._shelve(Offer(bundle, index), staged)
         else:
@@ -109,7 +109,7 @@ class Shelf:
         remnants = []
         for folder in sorted(self._damaged.glob(f"{bundle.name}-*")):
             found = _describe(folder / _CONTENT)
-            index = found if _digest(found) == bundle.digest else _read_index(folder, bundle)
+            index = found if digest_of(found) == bundle.digest else _read_index(folder, bundle)
             remnants.append(Remnant(folder.name.partition("-")[2], index, found))
         return remnants
 
@@ -146,7 +146,7 @@ class Shelf:
                         unfinished[name] = arrived
             if unfinished:
                 return unfinished
-            if _digest(index) != bundle.digest or not _matches(staged, index):
+            if digest_of(index) != bundle.digest or not _matches(staged, index):
                 files.remove(staged, self.scratch)
                 raise Corrupt(f"{bundle.name} arrived damaged")
             self._shelve(offer, staged)
@@ -194,7 +194,7 @@ def _read_index(folder: Path, bundle: Bundle) -> Index | None:
     """None if it is absent or damaged."""
     with suppress(FileNotFoundError, ValueError):
         index = msgspec.json.decode((folder / _INDEX).read_bytes(), type=Index)
-        if _digest(index) == bundle.digest:
+        if digest_of(index) == bundle.digest:
             return index
     return None
 
@@ -227,5 +227,5 @@ def _measure(path: Path) -> tuple[int, str]:
         return path.stat().st_size, hashlib.file_digest(file, "sha256").hexdigest()
 
 
-def _digest(index: Index) -> str:
+def digest_of(index: Index) -> str:
     return hashlib.sha256(msgspec.json.encode(index, order="deterministic")).hexdigest()[:32]

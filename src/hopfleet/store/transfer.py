@@ -22,13 +22,14 @@ from hopfleet.store.protocol import (
     INSTALL_S,
     TRANSFER_S,
     Chunk,
+    Index,
     Offer,
     Place,
     Progress,
     Remnant,
     Wanted,
 )
-from hopfleet.store.shelf import Shelf
+from hopfleet.store.shelf import Shelf, digest_of
 
 MAX_WANTED = 1024  # records named in one call
 CHUNKS_AT_ONCE = 6  # so that reading, round trips and writing overlap
@@ -50,6 +51,21 @@ async def fetch(
 async def download(source: Client, bundle: Bundle, shelf: Shelf) -> None:
     offer = Offer(bundle, await source.call(protocol.READ_INDEX, bundle, TRANSFER_S))
     await _take(offer, shelf, lambda place: source.call(protocol.READ_CHUNK, place, TRANSFER_S))
+
+
+async def download_part(
+    source: Client, bundle: Bundle, shelf: Shelf, only: Callable[[str], bool]
+) -> Bundle:
+    """Some of a bundle's files, as a bundle of their own."""
+    whole = await source.call(protocol.READ_INDEX, bundle, INSTALL_S)
+    index = Index(whole.folders, {name: file for name, file in whole.files.items() if only(name)})
+    offer = Offer(bundle._replace(digest=digest_of(index)), index)
+
+    def read(place: Place) -> Awaitable[bytes]:
+        return source.call(protocol.READ_CHUNK, Place(bundle, place.path, place.offset), TRANSFER_S)
+
+    await _take(offer, shelf, read)
+    return offer.bundle
 
 
 async def mend(remnants: list[tuple[Client, Remnant]], bundle: Bundle, shelf: Shelf) -> bool:

@@ -1,0 +1,163 @@
+"""A worker's own process. It stays in touch with the replicas, starts the roles that they offer it,
+and is a relay."""
+
+import asyncio
+import logging
+import math
+from collections.abc import Callable
+from contextlib import closing, suppress
+from functools import partial
+from typing import NamedTuple, NoReturn
+
+from msgspec.structs import replace
+
+from hopfleet.control.tenure import TERM_S, Vacancy
+from hopfleet.coordinator import calls
+from hopfleet.coordinator.config import Config, Worker
+from hopfleet.coordinator.crew import ANSWER_S, CALL_S, SILENT_S
+from hopfleet.coordinator.fitness import CHECK_S, FAR_S, PATIENCE, try_disk
+from hopfleet.coordinator.machines import Speedometer, this_machine
+from hopfleet.coordinator.processes import ForkServer
+from hopfleet.coordinator.replica import Note
+from hopfleet.coordinator.state import Duty
+from hopfleet.coordinator.worker import start_role
+from hopfleet.core.directory import Directory
+from hopfleet.core.release import RELEASE
+from hopfleet.net import Client, Peer, Refused, Server, Unavailable
+from hopfleet.relay.relay import Relay
+from hopfleet.store.transfer import together
+
+GLANCE_S = 0.1
+SWEEP_S = 60.0
+
+log = logging.getLogger(__name__)
+
+
+class _Started(NamedTuple):
+    duty: Duty
+    vacancy: Vacancy
+    at: float
+    task: asyncio.Task[None]
+
+
+async def run_outpost(config: Config, children: ForkServer, tell: Callable[[Note], None]) -> None:
+    assert config.worker
+    await _Outpost(config, config.worker, children).run(tell)
+
+
+class _Outpost:
+    def __init__(self, config: Config, me: Worker, children: ForkServer) -> None:
+        self._config, self._me, self._children = config, me, children
+        self._network, self._machine = config.network(), this_machine(me.cores)
+        self._clock = asyncio.get_running_loop().time
+        self._replicas = [Client(self._network, address) for address in config.addresses]
+        self._reached_by: dict[Client, bool] = {}  # the replicas that answer
+        self._refusals: dict[Client, str] = {}
+        self._trouble: str | None = None
+        self._relay = Relay(me.name, self._network, self._directory)
+        self._briefing, self._briefed_at = calls.Briefing("", None), -math.inf
+        self._roles: dict[str, _Started] = {}
+        self._speedometer = Speedometer(self._machine, children.pids)
+
+    async def run(self, tell: Callable[[Note], None]) -> None:
+        with closing(Server(self._network)) as server:
+            self._relay.mount(server)
+            server.handle(calls.BRIEF, self._report)
+            server.handle(calls.OFFER, self._take)
+            await server.listen(self._me.address)
+            watches = self._children.watch(), self._speedometer.run(), self._keep_checking()
+            chores = self._relay.run(), self._keep_sweeping(), self._keep_telling(tell)
+            await together([*map(self._keep_calling, self._replicas), *watches, *chores])
+
+    async def _keep_calling(self, replica: Client) -> NoReturn:
+        joining = calls.Joining(self._me.name, self._me.address)
+        while True:
+            try:
+                self._reached_by[replica] = await replica.call(calls.JOIN, joining, ANSWER_S)
+                self._refusals.pop(replica, None)
+            except (Refused, Unavailable) as error:
+                self._reached_by.pop(replica, None)
+                self._refusals[replica] = str(error)
+            await asyncio.sleep(CALL_S)
+
+    def _report(self, briefing: calls.Briefing, _: Peer) -> calls.WorkerReport:
+        # Replicas hear of a change one after another, so it keeps to one of them.
+        is_heeded = briefing.replica == self._briefing.replica or not self._is_briefed()
+        if briefing.directory and is_heeded:
+            self._briefing, self._briefed_at = briefing, self._clock()
+        return calls.WorkerReport(
+            name=self._me.name,
+            address=self._me.address,
+            release=RELEASE,
+            machine=self._machine,
+            speed=self._speedometer.speed,
+            trouble=self._trouble or self._children.failing,
+            memories=self._relay.memories(),
+        )
+
+    def _is_briefed(self) -> bool:
+        return self._clock() < self._briefed_at + SILENT_S
+
+    def _directory(self) -> Directory | None:
+        if not self._is_briefed():
+            raise Unavailable("no replica has called lately")
+        return self._briefing.directory
+
+    def _take(self, offer: calls.Offer, _: Peer) -> None:
+        """Each replica in its turn offers a vacancy, until it is filled."""
+        duty, now = offer.duty, self._clock()
+        vacancy = replace(offer.vacancy, free_at=now + offer.vacancy.free_at)
+        last = self._roles.get(vacancy.role)
+        if last and (last.duty, last.vacancy.seen) == (duty, vacancy.seen):
+            if last.task.done() or now > last.at + 2 * TERM_S:
+                raise Refused(f"{self._me.name} has failed to take that role")
+            return
+
+        async def succeed() -> None:
+            if last:  # it may be frozen
+                last.task.cancel()
+                await asyncio.wait([last.task])
+            await start_role(self._children, self._config, self._me.name, duty, vacancy)
+
+        self._roles[vacancy.role] = _Started(duty, vacancy, now, asyncio.create_task(succeed()))
+
+    async def _keep_checking(self) -> NoReturn:
+        """A tenure needs only one replica, so a role could be held here without being served."""
+        failed = 0
+        while True:
+            await asyncio.sleep(CHECK_S)
+            flaw = self._check_replicas() or await self._check_disk()
+            is_alone = not self._reached_by
+            failed = failed + 1 if flaw or is_alone else 0
+            self._trouble = flaw if failed >= PATIENCE else None
+            if failed == PATIENCE:
+                cause = flaw or "; ".join(sorted(set(self._refusals.values())))
+                log.warning("%s can take no work: %s", self._me.name, cause)
+            for started in self._roles.values() if self._trouble else ():
+                started.task.cancel()
+
+    def _check_replicas(self) -> str | None:
+        majority = len(self._replicas) // 2 + 1
+        if 0 < len(self._reached_by) < majority and self._is_briefed():
+            return "it reaches no majority of the replicas"
+        if sum(self._reached_by.values()) < majority <= len(self._reached_by):
+            return f"most replicas cannot reach it at {self._me.address}"
+        if sum((each.round_trip_s or 0.0) <= FAR_S for each in self._replicas) < majority:
+            return f"most replicas are over {1000 * FAR_S:g} ms away from it"
+        return None
+
+    async def _check_disk(self) -> str | None:
+        trial = partial(try_disk, self._config.store_dir(self._me.name))
+        return (await asyncio.to_thread(trial)).flaw
+
+    async def _keep_sweeping(self) -> NoReturn:
+        with closing(self._config.store(self._me.name)) as cache:
+            while True:
+                await asyncio.sleep(SWEEP_S)
+                with suppress(OSError):
+                    await cache.sweep()
+
+    async def _keep_telling(self, tell: Callable[[Note], None]) -> NoReturn:
+        while True:
+            tell(Note(self._me.name, self._children.listing(), None, None, None))
+            await asyncio.sleep(GLANCE_S)

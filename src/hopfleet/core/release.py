@@ -1,0 +1,3 @@
+"""The package's version. Agents say it too, and reading its metadata would cost them memory."""
+
+RELEASE = "0.4.0"

@@ -1,0 +1,24 @@
+"""What a worker may change. It saves findings, but begins, publishes and prunes nothing."""
+
+from typing import TypeVar, cast
+
+from hopfleet.net import Denied, Method
+from hopfleet.net.wire import Reply
+from hopfleet.store.marks import JOB, Marks
+from hopfleet.store.protocol import SPREAD, Record
+
+T = TypeVar("T")
+
+
+def as_worker(method: Method[T, Reply], request: T) -> T:
+    """As much of the request as a worker may make."""
+    if isinstance(request, Marks):
+        fences = {log: term for log, term in request.fences.items() if log.shard is not None}
+        # One that finds a saved record lost on every replica sets the round aside.
+        lost = request.unbuilt
+        return cast(T, Marks(epoch=request.epoch, fences=fences, sealed=lost, unbuilt=lost))
+    if isinstance(request, Record):
+        log = request.segment.log
+        if log.shard is None and (log.kind, method.name) != (JOB, SPREAD.name):  # as any reader
+            raise Denied(f"a worker may write no {log.kind}")
+    return request

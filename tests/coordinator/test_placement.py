@@ -1,0 +1,97 @@
+"""Where roles go, when they move, and what a worker may not do."""
+
+import asyncio
+from collections import Counter
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from hopfleet.control.tenure import ERA_KEY, claim, holder_key, wait_for_vacancy
+from hopfleet.coordinator.machines import FIRST_REST_S, Machine, Speedometer
+from hopfleet.coordinator.placement import REPLICAS, Host, misplaced, preferences
+from hopfleet.coordinator.proxy import ProxiedStore, mount_proxy
+from hopfleet.coordinator.state import KEEPER, LEADER, STATE_KEY, Duty
+from hopfleet.net import Client, Denied, Role, Server
+from hopfleet.store.marks import JOB, MAP, Log, Marks, Segment, Term
+from hopfleet.store.protocol import APPEND, MERGE, Record
+from tests.coordinator.test_mandate import Control
+from tests.support.network import Switch
+from tests.support.simulated_loop import simulate
+
+HOME = Host(REPLICAS, 4)
+
+
+def dealt(shards, hosts):
+    return {role: order[0] for role, order in preferences(Duty(1, shards).roles, {}, hosts).items()}
+
+
+def test_workers_fill_by_their_room_and_replicas_take_only_what_is_left():
+    hosts = [HOME, Host("x", 4), Host("y", 8)]
+    assert Counter(dealt(10, hosts).values()) == {"x": 4, "y": 7}
+    assert Counter(dealt(13, hosts).values())[REPLICAS] == 3
+
+
+def test_late_in_its_work_a_shard_moves_only_off_a_slow_machine():
+    hosted, late = {"shard-0": "x", "shard-1": "x"}, {"shard-0": 0.8, "shard-1": 1.0}
+    assert not misplaced(hosted, [HOME, Host("x", 4), Host("y", 4)], late)
+    assert misplaced(hosted, [HOME, Host("x", 4, speed=0.3)], late) == ["shard-0"]
+
+
+@given(st.lists(st.tuples(st.integers(1, 16), st.sampled_from([1, 1, 0.5, 0.1]))), st.randoms())
+def test_moves_end_and_none_returns_a_role_to_where_it_was(machines, random):
+    hosts = [HOME, *(Host(f"w{n}", *each) for n, each in enumerate(machines))]
+    hosted = {role: random.choice(hosts).name for role in Duty(1, 12).roles}
+    for _ in range(3 * len(hosted)):
+        if not (roles := misplaced(hosted, hosts, dict.fromkeys(hosted, 0.0))):
+            return
+        before = hosted.pop(roles[0])
+        hosted[roles[0]] = preferences(roles[:1], hosted, hosts)[roles[0]][0]
+        assert hosted[roles[0]] != before
+    pytest.fail("roles keep moving")
+
+
+def test_one_pause_is_not_slowness_and_a_machine_that_stays_slow_is_tried_ever_more_seldom():
+    meter, tries = Speedometer(Machine(4, 8 << 30), list), []
+    meter.note(0.01, 0)
+    assert meter.speed == 1
+    for now in range(1, 600):
+        was_resting = meter.speed < 1
+        meter.note(1.0 if was_resting else 0.2, now)
+        if was_resting and meter.speed == 1:
+            tries.append(now)
+    assert tries[0] < 1.5 * FIRST_REST_S and len(tries) == 4
+
+
+def test_a_worker_holds_a_role_through_any_replica_and_can_neither_lead_nor_give_orders():
+    async def scenario():
+        switch, control = Switch(), Control("")
+        for name in "ab":
+            mount_proxy(server := Server(switch.network(name)), control, lambda: True)
+            await server.listen(f"{name}:1")
+        store = ProxiedStore(switch.network("x", Role.WORKER), ["a:1", "b:1"])
+        tenure = await claim(store, await wait_for_vacancy(store, KEEPER))
+        keeping = asyncio.create_task(tenure.keep())
+        switch.cut("x", "a")
+        for _ in range(100):
+            await asyncio.sleep(0.1)
+            assert tenure.authority_until > asyncio.get_running_loop().time() + 3
+        for key in holder_key(LEADER), STATE_KEY, ERA_KEY:
+            with pytest.raises(Denied):
+                await store.swap({}, {key: b"{}"})
+        keeping.cancel()
+
+    simulate(scenario())
+
+
+def test_a_worker_can_neither_prune_nor_choose_a_job_or_a_map(cluster):
+    async def scenario():
+        await (await cluster.start()).settle()
+        client = Client(cluster.switch.network("x", Role.WORKER), cluster.addresses[0])
+        marks = (await client.call(MERGE, Marks(first_version=9, maps={9: "0" * 32}))).marks
+        assert not (marks.first_version or marks.maps)
+        for kind in JOB, MAP:
+            with pytest.raises(Denied):
+                await client.call(APPEND, Record(Segment(Log(kind, 1), Term(9, 9)), 0, b""))
+
+    simulate(scenario())
