@@ -16,7 +16,7 @@ LAYERS = [
     {"fleet"},
     {"api", "client"},
     {"coordinator"},
-    {"shard"},
+    {"shard", "monitor"},
     {"planner", "budget"},
     {"aliases"},
     {"events"},
@@ -30,7 +30,7 @@ LAYERS = [
     {"core", "__init__"},
 ]
 DEPTH = {package: depth for depth, layer in enumerate(LAYERS) for package in layer}
-SANS_IO = {"shard", "topology", "planner", "budget", "aliases"}
+SANS_IO = {"shard", "monitor", "topology", "planner", "budget", "aliases"}
 IO_MODULES = {"asyncio", "datetime", "select", "socket", "subprocess", "threading", "time"}
 
 MODULES = sorted(path.relative_to(ROOT) for path in ROOT.rglob("*.py"))

@@ -91,7 +91,7 @@ def simulate(
     receipts = array("q")
     with _rare_collections():
         fleet = Fleet(world, job, round, previous_map, make_shard, make_keeper)
-        _Stage(fleet, partial(AgentProcess, fleet, routers=routers, receipts=receipts))
+        Stage(fleet, partial(AgentProcess, fleet, routers=routers, receipts=receipts))
         progress_at = progress_every_s
         while fleet.unfinished and world.now < limit_s:
             world.run_until(world.now + STEP_S)
@@ -120,7 +120,7 @@ def simulate(
     )
 
 
-class _Stage:
+class Stage:
     """Starts the agents, and brings the incidents about."""
 
     def __init__(self, fleet: Fleet, start_agent: Callable[[int], AgentProcess]) -> None:

@@ -1,0 +1,157 @@
+"""Scores the monitor's events against the emulator's truth, in virtual time.
+
+python -m bench.monitoring links --size medium --seed 2 --maps DIR
+"""
+
+import argparse
+import math
+import tempfile
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator
+from dataclasses import replace
+from pathlib import Path
+from random import Random
+from statistics import median
+
+import msgspec
+import numpy as np
+
+from hopfleet.cli.scenario import network_of, profile_of
+from hopfleet.core.events import Event
+from hopfleet.lab.audit.events import score_events
+from hopfleet.lab.audit.load import audit_load
+from hopfleet.lab.audit.score import Examples
+from hopfleet.lab.emulator import Change, Counters, Kind, Network, Transient
+from hopfleet.lab.simulator import Conditions, Incident, Mishap, simulate
+from hopfleet.lab.simulator.watch import Watch
+
+LINK_S, ROUTE_S = 120, 600  # within which a change is to be reported
+FAULT_EVERY_S = 40
+TRIALS = {
+    "links": "fail and mend links between core routers, one after the other",
+    "holes": "the same, but packets are dropped, refused or looped there for the first 3 minutes",
+    "any": "fail and mend links anywhere",
+    "routes": "move classes to another provider",
+    "origins": "withdraw origins, and announce them again",
+    "calm": "change nothing",
+    "churn": "change the network as that profile does",
+}
+
+
+def tries(network: Network, trial: str, count: int, random: Random) -> Iterator[Change]:
+    """A link is drawn evenly from those that any of some thousand random flows crosses."""
+    edges, classes = network.edges, np.unique(network.prefixes["route"]).tolist()
+    used = edges[np.unique([hop.edge for path in network.sample_paths for hop in path])]
+    is_end = ~network.mute & (network.core | (trial == "any"))
+    links = np.unique(used["link"][used["redundant"] & is_end[used["near"]] & is_end[used["far"]]])
+    subjects = {"routes": sorted(network.movable_classes), "origins": classes}.get(
+        trial, links.tolist()
+    )
+    for subject in random.sample(subjects, min(count, len(subjects))):
+        if trial == "routes":
+            yield Change(Kind.REROUTED, subject)
+        elif trial == "origins":
+            yield from (Change(kind, subject) for kind in (Kind.UNREACHABLE, Kind.REACHABLE))
+        else:
+            transient = random.choice([*Transient]) if trial == "holes" else None
+            yield Change(Kind.LINK_DOWN, subject, 0, transient, 1.5 * LINK_S * bool(transient))
+            yield Change(Kind.LINK_UP, subject)
+
+
+def undergo(
+    changes: Iterator[Change],
+    change: Callable[[Change], object],
+    run: Callable[[float], list[Event]],
+    gap_s: float,
+) -> None:
+    """Each change follows so long after the last one's event, or after the time for that."""
+    for each in changes:
+        change(each)
+        for _ in range(LINK_S if each.is_of_link else ROUTE_S):
+            if any(event.kind.value == each.kind.value for event in run(1)):
+                break
+        run(gap_s + each.transient_s)
+
+
+def report(network: Network, counters: Counters, events: list[Event], verbose: bool) -> None:
+    score = score_events(network, counters.changes, events)
+    for kind, count in Counter(each.kind for each in counters.changes).items():
+        changes = [each for each in counters.changes if each.kind is kind]
+        limit_s = LINK_S if changes[0].is_of_link else ROUTE_S
+        delays = [delay for each in changes if (delay := score.delay_s(each)) <= limit_s]
+        times = (
+            f"median {median(delays or [math.nan]):.0f} s, at most {max(delays, default=0):.0f} s"
+        )
+        print(f"{kind}: {len(delays)} of {count} within {limit_s} s; {times}")
+    print(f"{len(events)} events: {len(score.further)} further ones, {len(score.false)} false")
+    listed, examples = network.routers["inventory"], Examples()
+    load = audit_load(network, counters, listed, listed, False, examples)
+    print(
+        f"overruns: {load.overruns}, and {load.overruns_at_changes} at changes; "
+        f"{load.drops} drops; peak {load.highest_peak:.0%} of a budget; "
+        f"{load.probes / (counters.ended_s - counters.began_s):.0f} probes/s"
+    )
+    if verbose:
+        print(examples)
+        print(
+            *(f"missed {it}\n" for it in counters.changes if it not in score.named), sep="", end=""
+        )
+        for word, some in ("further", score.further), ("false", score.false):
+            for it in some:
+                print(f"{word} {it.confirmed:.0f} {it.kind}: {it.subject} {it.state}")
+
+
+def faults(network: Network, seconds: float, random: Random) -> Conditions:
+    def incident(at_s: float) -> Incident:
+        role = random.choice(["agent", "agent", "shard", "keeper"])
+        index = random.randrange(len(network.vantages)) if role == "agent" else 0
+        return Incident(at_s, random.choice([*Mishap]), role, index, random.uniform(1, 90))
+
+    return Conditions(incidents=tuple(map(incident, range(5, int(seconds), FAULT_EVERY_S))))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("trials", nargs="+", choices=TRIALS, help=str(TRIALS))
+    parser.add_argument("--size", default="small")
+    parser.add_argument("--profile", default="plain")
+    parser.add_argument("--set", action="append", default=[])
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--tries", type=int, default=20)
+    parser.add_argument("--gap", type=float, default=100, help="seconds between tries")
+    parser.add_argument("--seconds", type=float, default=3600, help="of calm and churn")
+    parser.add_argument("--churn", type=float, default=1, help="times the profile's")
+    parser.add_argument("--faults", action="store_true", help="strike a process every 40 s")
+    parser.add_argument("--maps", type=Path, help="keeps the first maps for other runs")
+    parser.add_argument("-v", "--verbose", action="store_true")
+    options = parser.parse_args()
+    profile = profile_of(options.size, options.profile, options.set, False)
+    calm = network_of(profile, options.seed, None)
+    churn = profile_of(options.size, "churn", None, False).shape
+    rates = {name: options.churn * getattr(churn, name) for name in ("churn_routes", "churn_links")}
+    job = calm.job()
+    with tempfile.TemporaryDirectory() as scratch:
+        name = f"{options.size}-{options.profile}-{options.seed}"
+        if not (map_dir := (options.maps or Path(scratch)) / name / "1").exists():
+            simulate(calm, job, map_dir, seed=options.seed)
+        for trial in options.trials:
+            random, began = Random(options.seed), time.process_time()
+            shape = msgspec.structs.replace(calm.shape, **rates) if trial == "churn" else calm.shape
+            conditions = faults(calm, options.seconds * options.faults, random)
+            watch = Watch(replace(calm, shape=shape), job, map_dir, conditions=conditions)
+            if trial in ("calm", "churn"):
+                watch.run(options.seconds)
+            else:
+                watch.run(5)
+                undergo(
+                    tries(calm, trial, options.tries, random), watch.change, watch.run, options.gap
+                )
+            print(
+                f"{name}, {trial}: {watch.world.now:.0f} s in {time.process_time() - began:.0f} s"
+            )
+            report(calm, watch.routers.counters(), watch.events, options.verbose)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,166 @@
+"""The probes that follow up a changed answer."""
+
+from collections import Counter
+from collections.abc import Iterable
+from itertools import cycle, islice
+
+import numpy as np
+
+from hopfleet.core.addresses import Address
+from hopfleet.core.probes import Method, Outcome, Result
+from hopfleet.maps.arrays import NONE
+from hopfleet.monitor.baseline import Spot, spots_in
+from hopfleet.monitor.courses import Course
+from hopfleet.monitor.wires import Wires
+from hopfleet.planner.probing import Flow, Prober, Unsent
+from hopfleet.topology import ends
+from hopfleet.topology.trace import LONGEST_PATH, distance
+
+PATIENT_S = 2.0  # that a repeated silence waits, for a slow router and for its bucket to refill
+HOPS_AT_ONCE = 4
+LOOK = 4  # silent hops that end a trace, once it is as long as the map's
+CONTROLS = 6  # probes that tell whether a vantage still hears
+MOST_REMEMBERED = 50_000
+
+
+class Asker:
+    """Its probes raise Unsent if their target is blocked or their agent is away."""
+
+    def __init__(self, prober: Prober, wires: Wires) -> None:
+        self._prober, self._wires, self._baseline = prober, wires, wires.baseline
+        self._answers: dict[Spot, Address] = {}  # the latest
+        self.sightings: dict[Address, Spot] = {}  # the same, the other way round
+
+    def present(self, spots: Iterable[Spot]) -> list[Spot]:
+        """Those that can be asked just now, each once."""
+        alive, flows, blocklist = (
+            set(self._prober.alive),
+            self._baseline.flows,
+            self._prober.blocklist,
+        )
+        made = ((each, flows.of_key(*each[:3])) for each in dict.fromkeys(spots))
+        return [each for each, it in made if it.vantage in alive and it.target not in blocklist]
+
+    def from_elsewhere(self, spot: Spot, count: int) -> list[Spot]:
+        """New flows toward its prefix, from other vantages as far as there are any."""
+        flows, sender = self._baseline.flows, self._baseline.sender
+        vantages = np.flatnonzero(np.isin(sender, self._prober.alive)).tolist()
+        flows.random.shuffle(vantages)
+        vantages.sort(key=spot.vantage.__eq__)
+        return [flows.other(spot._replace(vantage=each)) for each in islice(cycle(vantages), count)]
+
+    async def result(
+        self, spot: Spot, guess: Address | None, wait_s: float = 0.0, flow: Flow | None = None
+    ) -> Result | None:
+        """None if it was not sent."""
+        footprint = [(each, 0.5) for each in (self._answers.get(spot), guess) if each]
+        if len(footprint) == 2 and footprint[0] == footprint[1]:
+            footprint = [(footprint[0][0], 1.0)]
+        flow = flow or self._baseline.flows.of_key(*spot[:3])
+        result = await self._prober.probe(flow, spot.hop, footprint, ("follow_up",), wait_s)
+        if len(self._answers) > MOST_REMEMBERED:
+            self._answers, self.sightings = {}, {}
+        if result and result.responder and result.responder != result.target:
+            self._answers[spot], self.sightings[result.responder] = result.responder, spot
+        return result
+
+    async def ask(self, spot: Spot, guess: Address | None, tries: int = 1) -> Address | None:
+        """Who answers. A silence is asked again, up to `tries` times in all."""
+        for tried in range(tries):
+            if (result := await self.result(spot, guess, PATIENT_S * (tried > 0))) is None:
+                raise Unsent
+            if result.responder:
+                return result.responder
+        return None
+
+    async def results(self, asked: Iterable[tuple[Spot, Address | None]]) -> list[Result | None]:
+        return await self._prober.tasks.gather(self.result(*each) for each in asked)
+
+    async def repeat(self, spot: Spot, guess: Address, times: int) -> Counter[Address]:
+        """Who answers, and how often."""
+        results = await self.results([(spot, guess)] * times)
+        if None in results:
+            raise Unsent
+        return Counter(each.responder for each in results if each and each.responder)
+
+    async def trace(self, spot: Spot) -> Course:
+        baseline, flow = self._baseline, self._baseline.flows.of_key(*spot[:3])
+        listed, before = baseline.listed(spot), baseline.measured(spot)
+        guesses = {hop: baseline.address(id) for id, hop in listed.items()} | before
+        length, asked, results = max(spot.hop, *guesses, 0), 0, list[Result]()
+
+        async def ask(hops: Iterable[int], wait_s: float = 0.0) -> None:
+            asks = (self.result(spot.at(hop), guesses.get(hop), wait_s, flow) for hop in hops)
+            if None in (got := await self._prober.tasks.gather(asks)):
+                raise Unsent
+            results.extend(filter(None, got))
+
+        trace = ends.read(flow.vantage, flow.target, results)
+        while asked < min(max(trace.top + LOOK, length), LONGEST_PATH):
+            await ask(range(asked + 1, (asked := asked + HOPS_AT_ONCE) + 1))
+            trace = ends.read(flow.vantage, flow.target, results, LOOK)
+            if trace.arrival or trace.refusal or trace.turn:
+                break
+        # Further on, each silence is borne out by the others.
+        doubted = range(1, min(trace.top + 2, asked) + 1)
+        await ask([hop for hop in doubted if not flow.results[hop].responder], PATIENT_S)
+        trace = ends.read(flow.vantage, flow.target, results, LOOK)
+        hops = {h: a for h, a in trace.routers.items() if not trace.turn or h <= trace.turn[-1]}
+        if (refusal := trace.refusal) and refusal.responder:
+            hops.setdefault(distance(refusal), refusal.responder)
+        last = flow.results.get(trace.top)
+        ending = bool(trace.arrival), bool(refusal or trace.turn), last.rtt_ms if last else None
+        return Course(self._wires, spot, before, listed, dict(sorted(hops.items())), *ending)
+
+    async def traces(self, spots: Iterable[Spot]) -> list[Course]:
+        """Of those that could be sent."""
+
+        async def trace(spot: Spot) -> Course | None:
+            try:
+                return await self.trace(spot)
+            except Unsent:
+                return None
+
+        return list(filter(None, await self._prober.tasks.gather(map(trace, spots))))
+
+    async def without_outages(self, courses: list[Course]) -> list[Course]:
+        """Leave out those that fall short because their vantage gets nowhere. A router at which
+        two vantages stop is neither's own."""
+        stops = {(each.spot.vantage, each.stop) for each in courses if each.stop != NONE}
+        shared = {stop for stop, count in Counter(it for _, it in stops).items() if count > 1}
+        doubted = [each for each in courses if each.falls_short and each.stop not in shared]
+        hearing = await self._prober.tasks.gather(map(self._hears_beyond, doubted))
+        deaf = [each for each, hears in zip(doubted, hearing, strict=True) if not hears]
+        return [each for each in courses if each not in deaf]
+
+    async def _hears_beyond(self, course: Course) -> bool:
+        """Whether its vantage gets further toward other origins, if it ever did."""
+        origin, spots = self._baseline.origin, self._wires.witnesses.ravel()
+        rows = np.flatnonzero(spots["vantage"] == course.spot.vantage)
+        rows = rows[spots["hop"][rows] > course.top]
+        rows = rows[origin[spots["prefix"][rows]] != origin[course.spot.prefix]]
+        if not len(rows):
+            return course.top > 0
+        rows = rows[self._baseline.flows.random.choices(range(len(rows)), k=CONTROLS)]
+        guesses = map(
+            self._baseline.address, self._wires.far[rows // self._wires.witnesses.shape[1]]
+        )
+        results = await self.results(zip(spots_in(spots[rows]), guesses, strict=True))
+        return any(
+            it and it.responder and it.responder not in course.hops.values() for it in results
+        )
+
+    async def way_into(self, spot: Spot, address: Address) -> Address | None:
+        """The router that lies just before an address for probes to that address itself, from the
+        vantage of a flow that met it."""
+        flow = Flow(
+            self._baseline.sender.item(spot.vantage), Method.ICMP, address, spot.key & 0xFFFF
+        )
+        flow.purpose, last = None, None
+        for hop in range(max(spot.hop - 2, 1), spot.hop + 2):
+            result = await self._prober.probe(flow, hop, (), ("follow_up", "direct"))
+            if result and result.outcome is Outcome.TIME_EXCEEDED:
+                last = result.responder
+            elif result is None or result.responder:
+                return last if result and result.outcome is Outcome.REACHED else None
+        return None

@@ -1,0 +1,172 @@
+"""The last map, as far as today's job allows its probes to be sent again. All ids are the map's."""
+
+from collections.abc import Iterable, Sequence
+from random import Random
+from typing import NamedTuple, TypeAlias
+
+import numpy as np
+
+from hopfleet.core.addresses import Address, parse, text
+from hopfleet.core.events import Witness
+from hopfleet.core.findings import NO_PREFIX
+from hopfleet.core.job import Job, Prefix
+from hopfleet.core.prefix_table import keys_of
+from hopfleet.core.probes import Outcome
+from hopfleet.maps import index as ix
+from hopfleet.maps.arrays import NONE, Array, components, inverse, octets, packed
+from hopfleet.maps.inference.listed import listed
+from hopfleet.maps.paths import infer, replies_of
+from hopfleet.maps.reader import Map
+from hopfleet.planner.probing import Flow, Flows
+
+SPOT = np.dtype([("vantage", "i2"), ("prefix", "i4"), ("key", "u4"), ("hop", "i2")])
+
+Hops: TypeAlias = dict[int, Address]  # the routers of one flow, by hop
+
+
+class Spot(NamedTuple):
+    """One hop of one flow. In an array of SPOT, hop 0 marks an empty place."""
+
+    vantage: int
+    prefix: int
+    key: int  # as in `Flow.key`
+    hop: int
+
+    def at(self, hop: int) -> "Spot":
+        return self._replace(hop=hop)
+
+
+def spots_in(array: Array) -> list[Spot]:
+    return [Spot(*each) for each in array[array["hop"] > 0].tolist()]
+
+
+def spot_array(*columns: Array) -> Array:
+    return np.asarray(np.rec.fromarrays(columns, dtype=SPOT))
+
+
+class Baseline:
+    def __init__(self, job: Job, last: Map) -> None:
+        self.map, self.index, self.job = last, last.index, job
+        index, table = last.index, last.index.prefixes
+        vantages, prefixes = last.ids_of(job)
+        # Another source or protocol makes other flows, which the map knows nothing of.
+        is_same = job.settings.protocol == last.settings.protocol
+        sources = {(each.name, each.address) for each in last.vantages if is_same}
+        vantages[[(each.name, each.address) not in sources for each in job.vantages]] = NONE
+        self.sender = inverse(vantages, len(last.vantages))  # each vantage's id in the job
+        self._target = inverse(prefixes, len(table.key))
+        self.flows = _Flows(job, self.sender, self._target)
+        # By address. Those of one `router` surely are; those of one `identity` may be.
+        self.router = _grouped(index.addresses.router, index.nodes.node)
+        self.identity = _grouped(self.router, index.identities.identity)
+        is_mixed = index.links.doubt == ix.PER_PACKET
+        self.wavers = np.bincount(index.links.far[is_mixed], minlength=len(self.router)) > 0
+        # By prefix: its routing class, and its AS or else the class that its own was grafted on.
+        self.routing_class, loose = (tree := table.tree.copy()), np.flatnonzero(table.tree == NONE)
+        _, firsts, alike = np.unique(table.asn[loose], return_index=True, return_inverse=True)
+        tree[loose] = loose[firsts[alike]]
+        base = np.where(table.base[tree] == NONE, tree, table.base[tree])
+        self.origin = np.where(table.asn > 0, table.asn.astype(np.int64), -1 - base)
+
+    def allows(self, spots: Array) -> Array:
+        """The operator may have chosen another address, and then the old one is off limits."""
+        targets, target = self.job.targets, self._target[spots["prefix"]]
+        old = octets(self.index.prefixes.address[spots["prefix"]]).view(">u8")
+        new = targets.address[target].view(">u8")
+        differing = (old[:, 1] >> 16 << 16 | spots["key"] >> 16) ^ new[:, 1]
+        is_near = (old[:, 0] == new[:, 0]) & (differing >> targets.free_bits[target] == 0)
+        allowed: Array = is_near & (target != NONE) & (self.sender[spots["vantage"]] != NONE)
+        return allowed
+
+    def spots_of(self, rows: Array) -> Array:
+        """Of these replies."""
+        key, flows = self.index.replies.key[rows], self.index.replies.flow_key[rows]
+        return spot_array(ix.vantage_of(key), ix.high(key), flows, ix.hop_of(key))
+
+    def address(self, id: int) -> Address:
+        return self.index.addresses.address[id : id + 1].tobytes()
+
+    def id(self, address: Address | None) -> int:
+        if address is None:
+            return NONE
+        id = int(self.index.addresses.address.searchsorted(address))
+        return id if self.address(id) == address else NONE
+
+    def identities(self, addresses: Iterable[Address | None]) -> set[int]:
+        """Of those that the map has."""
+        return {int(self.identity[id]) for id in map(self.id, addresses) if id != NONE}
+
+    def measured(self, spot: Spot) -> Hops:
+        """What the round heard from this very flow."""
+        replies, rows = self.index.replies, self._replies_of(spot)
+        addresses = packed(self.index.addresses.address[replies.address[rows]])
+        return dict(zip(replies.hop(rows).tolist(), addresses, strict=True))
+
+    def least_ms(self, spot: Spot) -> float:
+        """Its quickest round trip in the round."""
+        replies, rows = self.index.replies, self._replies_of(spot)
+        return float(replies.rtt_ms[rows[replies.hop(rows) == spot.hop]].min())
+
+    def _replies_of(self, spot: Spot) -> Array:
+        replies = self.index.replies
+        rows = replies_of(replies, *_pairs([spot]))[1][: len(replies.flow_key)]
+        is_hop = replies.outcome(rows) == Outcome.TIME_EXCEEDED
+        return np.compress(is_hop & (replies.flow_key[rows] == spot.key), rows)
+
+    def prefix_text(self, prefix: int) -> str:
+        return self.map.prefix_texts(np.array([prefix]))[0]
+
+    def asn(self, prefix: int) -> int | None:
+        return int(self.index.prefixes.asn[prefix]) or None
+
+    def origin_name(self, prefix: int) -> str:
+        origin = int(self.origin[prefix])
+        return f"AS{origin}" if origin > 0 else self.prefix_text(-1 - origin)
+
+    def listed(self, spot: Spot) -> dict[int, int]:
+        """The addresses on any branch of its pair's path, each with its nearest hop."""
+        places, addresses = listed(infer(self.index, *_pairs([spot])))
+        return dict(zip(addresses[::-1].tolist(), (places[::-1] + 1).tolist(), strict=True))
+
+    def witness(self, spot: Spot, address: Address) -> Witness:
+        name, flow = self.map.vantages[spot.vantage].name, self.flows.of_key(*spot[:3])
+        return Witness(name, text(flow.target), flow.number, spot.hop, text(address))
+
+    def spots_for(self, witnesses: Sequence[Witness]) -> dict[Spot, Address]:
+        """Those that can still be sent, with their old answers. They may be of an earlier map."""
+        spots = {}
+        for each in witnesses:
+            target, vantage = parse(each.target), self.map.vantage_ids.get(each.vantage, NONE)
+            prefix = int(self.map.longest(keys_of([Prefix(target, 128)]))[0])
+            spot = Spot(vantage, prefix, int.from_bytes(target[14:]) << 16 | each.flow, each.hop)
+            if NONE not in spot and self.allows(np.array([spot], SPOT))[0]:
+                spots[spot] = parse(each.address)
+        return spots
+
+
+class _Flows(Flows):
+    """They belong to no prefix of a running round, and their results enter no map."""
+
+    def __init__(self, job: Job, sender: Array, target: Array) -> None:
+        super().__init__(job, Random(job.settings.seed))
+        self._sender, self._target = sender, target
+
+    def of_key(self, vantage: int, prefix: int, key: int, rank: int = 0) -> Flow:
+        flow = super().of_key(self._sender.item(vantage), self._target.item(prefix), key, rank)
+        flow.prefix, flow.purpose = NO_PREFIX, None
+        return flow
+
+    def other(self, spot: Spot) -> Spot:
+        """The same hop of a new flow of its pair."""
+        key = self.keys(self._target[spot.prefix : spot.prefix + 1])
+        return spot._replace(key=key.item())
+
+
+def _pairs(spots: Sequence[Spot]) -> tuple[Array, Array]:
+    return np.array([each.vantage for each in spots]), np.array([each.prefix for each in spots])
+
+
+def _grouped(*lowest: Array) -> Array:
+    """The union of groupings of all addresses. An older map may lack some."""
+    members = np.concatenate([np.arange(len(each)) for each in lowest])
+    return components(len(lowest[0]), members, np.concatenate(lowest))

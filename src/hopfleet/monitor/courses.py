@@ -1,0 +1,105 @@
+"""Where one flow goes now, read beside what the map has of it."""
+
+from dataclasses import dataclass
+from functools import cached_property
+
+from msgspec.structs import replace
+
+from hopfleet.core import events
+from hopfleet.core.addresses import Address, is_identity, text
+from hopfleet.core.findings import Ending
+from hopfleet.maps.arrays import NONE
+from hopfleet.monitor.baseline import Hops, Spot
+from hopfleet.monitor.wires import Wires
+
+FAR_SHORT = 4  # hops, by which no whole path is taken to be shorter than the map's
+
+
+@dataclass(frozen=True, eq=False)
+class Course:
+    wires: Wires
+    spot: Spot
+    before: Hops  # what the round heard from this flow
+    listed: dict[int, int]  # as from `Baseline.listed`
+    hops: Hops
+    arrives: bool  # the target answers
+    is_turned_back: bool  # by a refusal or a loop
+    rtt_ms: float | None  # to its last router
+
+    @property
+    def top(self) -> int:
+        return max(self.hops, default=0)
+
+    @property
+    def last(self) -> Address | None:
+        return self.hops.get(self.top)
+
+    @cached_property
+    def ids(self) -> dict[int, int]:
+        """By hop. NONE stands for an address that the map lacks."""
+        return {hop: self.wires.baseline.id(address) for hop, address in self.hops.items()}
+
+    @property
+    def stop(self) -> int:
+        """The identity of its last router."""
+        return min(self.wires.baseline.identities([self.last]), default=NONE)
+
+    @cached_property
+    def falls_short(self) -> bool:
+        """Whether it no longer gets to the end. One router's silence may be its rate limit."""
+        table, last = self.wires.baseline.index.prefixes, self.ids.get(self.top, NONE)
+        ending, end = table.ending[self.spot.prefix], int(table.last_hop[self.spot.prefix])
+        if self.arrives or (end != NONE and self.meets(end)):
+            return False
+        if ending == Ending.REACHED:
+            return self.top < max(self.listed.values(), default=0)
+        if last not in self.listed or ending == Ending.LOOP:
+            return self.top + FAR_SHORT <= max(self.listed.values(), default=0)
+        following = self.listed.keys() & self.wires.after(last)
+        if self.is_turned_back:
+            return bool(following)
+        return any(self.listed.keys() & self.wires.after(each) for each in following)
+
+    @cached_property
+    def strange(self) -> Hops:
+        """Its routers that no branch of its pair's path has."""
+        target = self.wires.baseline.flows.of_key(*self.spot[:3]).target
+        named = {h: a for h, a in self.hops.items() if is_identity(a) and a != target}
+        return {hop: address for hop, address in named.items() if self.ids[hop] not in self.listed}
+
+    @property
+    def differing(self) -> list[int]:
+        """The hops at which another router answers than in the round."""
+        return [
+            hop for hop, address in self.hops.items() if self.before.get(hop, address) != address
+        ]
+
+    def meets(self, address: int) -> list[int]:
+        """The hops at which what may be that address's router answers."""
+        identity = self.wires.baseline.identity
+        return [h for h, id in self.ids.items() if id != NONE and identity[id] == identity[address]]
+
+    def example(self) -> events.Example:
+        baseline, spot = self.wires.baseline, self.spot
+        flow, name = baseline.flows.of_key(*spot[:3]), baseline.map.vantages[spot.vantage].name
+        toward = baseline.prefix_text(spot.prefix), text(flow.target)
+        return events.Example(name, *toward, written(self.before), written(self.hops), flow.number)
+
+    def sequel(
+        self,
+        event: events.Event,
+        kind: events.Kind,
+        unchanged_at: float,
+        seen_at: float,
+        now: float,
+    ) -> events.Event:
+        """The event that closes another, with this as its example."""
+        example, shown = self.example(), event.example
+        is_same = shown and replace(shown, before=example.before, after=example.after) == example
+        example = replace(example, before=shown.after if shown and is_same else ())
+        times = {"last_normal": unchanged_at, "first_seen": seen_at, "confirmed": now}
+        return replace(event, kind=kind, state="", example=example, witnesses=(), **times)
+
+
+def written(hops: Hops) -> events.Hops:
+    return tuple(text(hops[h]) if h in hops else None for h in range(1, max(hops, default=0) + 1))

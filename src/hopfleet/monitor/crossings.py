@@ -1,0 +1,44 @@
+"""Confirming: whether any flow still crosses a wire."""
+
+from collections.abc import Iterable, Sequence
+from itertools import cycle, islice
+
+from hopfleet.maps.arrays import NONE
+from hopfleet.monitor.asking import Asker
+from hopfleet.monitor.baseline import Spot
+from hopfleet.monitor.wires import Wires
+from hopfleet.planner.probing import Prober, Unsent
+
+
+class Crossings:
+    def __init__(self, prober: Prober, asker: Asker, wires: Wires) -> None:
+        self._tasks, self._asker, self._wires = prober.tasks, asker, wires
+
+    async def among(self, wire: int, spots: Iterable[Spot], tries: int = 1) -> list[Spot]:
+        """Those that cross it now."""
+        spots = list(spots)
+        verdicts = await self._tasks.gather(self._crosses(wire, each, tries) for each in spots)
+        return [spot for spot, crosses in zip(spots, verdicts, strict=True) if crosses]
+
+    async def of_new_flows(self, wire: int, spots: Sequence[Spot], flows: int) -> list[Spot]:
+        """A balancer that gains or loses a branch deals all its flows out anew."""
+        other = self._wires.baseline.flows.other
+        return await self.among(wire, map(other, islice(cycle(spots), flows)))
+
+    async def sighted(self, wire: int) -> list[Spot]:
+        """Any probe may have met its far end."""
+        spot = self._asker.sightings.get(self._wires.baseline.address(self._wires.far.item(wire)))
+        return await self.among(wire, filter(None, [spot]))
+
+    async def _crosses(self, wire: int, spot: Spot, tries: int) -> bool:
+        wires, baseline, ask = self._wires, self._wires.baseline, self._asker.ask
+        near, far = (baseline.address(end.item(wire)) for end in (wires.near, wires.far))
+        before = spot.at(spot.hop - 1 - wires.gap.item(wire))
+        try:
+            if before.hop < 1 or await ask(spot, far, tries) != far:
+                return False
+            if not wires.needs_near[wire] or (heard := await ask(before, near, tries=2)) is None:
+                return True
+        except Unsent:
+            return False
+        return (id := baseline.id(heard)) != NONE and baseline.router[id] == wires.upstream[wire]

@@ -1,0 +1,184 @@
+"""Links that are down: their events, the watch for their return, and the damping of flaps."""
+
+from collections.abc import Callable, Collection
+from dataclasses import dataclass, field
+from itertools import count, groupby
+
+from msgspec.structs import replace
+
+from hopfleet.core.addresses import Address, parse, share_a_link, text
+from hopfleet.core.events import Event, Kind
+from hopfleet.maps.arrays import NONE
+from hopfleet.monitor.asking import Asker
+from hopfleet.monitor.baseline import Spot
+from hopfleet.monitor.impact import Impact
+from hopfleet.monitor.locating import CONVERGENCE_S, Loss
+from hopfleet.monitor.wires import Wires
+from hopfleet.planner.probing import Prober
+
+# Between two looks at a link that is down: at first, at most, and as a part of its time down.
+FIRST_LOOK_S, LAST_LOOK_S, LOOK_PART = 3.0, 20.0, 0.02
+# A link flaps if it fails so soon after its return. It must then stay up for a while, and longer
+# after a further flap, before it counts as back.
+FLAP_S, HOLDS_S = 600.0, (0.0, 45.0, 90.0)
+
+
+@dataclass(eq=False)
+class Failure:
+    event: Event
+    flows: list[dict[Spot, Address]]  # each with the answers that it gets while the link is up
+    addresses: set[int]  # that paths across it list, in either direction
+    settled_at: float
+    flaps: int = 0
+    named: list[Loss] = field(default_factory=list)  # its own wires
+    losses: list[Loss] = field(default_factory=list)  # and all that it explains
+
+    @property
+    def is_cut(self) -> bool:
+        return any(each.is_cut for each in self.named)
+
+
+class Failures:
+    """`ended` is called with each failure once its link is back."""
+
+    def __init__(
+        self,
+        prober: Prober,
+        asker: Asker,
+        wires: Wires,
+        impact: Impact,
+        emit: Callable[[Event], None],
+        ended: Callable[[Failure], None],
+    ) -> None:
+        self._prober, self._asker, self._wires, self._impact = prober, asker, wires, impact
+        self._emit, self._ended = emit, ended
+        self._open: dict[str, Failure] = {}
+        self._returned: list[tuple[float, Failure]] = []
+
+    def resume(self, event: Event) -> None:
+        """Of an earlier monitor, which may have had another map."""
+        wires, baseline = self._wires, self._wires.baseline
+        answers = baseline.spots_for(event.witnesses).items()
+        flows = [dict(some) for _, some in groupby(answers, lambda each: each[0][:3])]
+        near, far = (baseline.id(parse(end or "::")) for end in (event.near, event.far))
+        for wire in wires.into(far):
+            if not wires.is_shared[wire] or wires.upstream[wire] == baseline.router[near]:
+                flows += self._answers(wire, wires.spots(wire))
+        addresses = {far, *wires.back(near, far)} - {NONE}
+        self._watch(
+            Failure(event, flows, addresses, event.first_seen + CONVERGENCE_S, event.flapping)
+        )
+
+    def across(self, path: Collection[int], since: float) -> Failure | None:
+        """One that a path lists, and that has been down at any time `since`."""
+        recent = [failure for at, failure in self._returned if at > since]
+        known = [*self._open.values(), *recent]
+        return next((each for each in known if not each.addresses.isdisjoint(path)), None)
+
+    def absorb(self, loss: Loss) -> bool:
+        """Add it to a failure that explains it, if one does."""
+        for failure in self._open.values():
+            if self._is_own(failure, loss):
+                failure.named.append(loss)
+                failure.flows += self._answers(loss.wire, loss.spots)
+                failure.addresses.add(loss.far)
+                failure.losses.append(loss)
+                return True
+        for failure in self._open.values():
+            listing = sum(not failure.addresses.isdisjoint(path) for path in loss.paths)
+            is_timely = loss.last_normal <= failure.settled_at
+            if is_timely and 2 * listing >= len(loss.paths) and not loss.is_the_end:
+                failure.losses.append(loss)
+                return True
+        return False
+
+    def announce(self, loss: Loss) -> None:
+        wires, baseline, now = self._wires, self._wires.baseline, self._prober.now
+        self._returned = [each for each in self._returned if each[0] > now - FLAP_S]
+        last = next((it for _, it in reversed(self._returned) if self._is_own(it, loss)), None)
+        course = max(loss.courses, key=lambda each: len(each.before))
+        near = course.before.get(course.spot.hop - 1 - loss.gap)
+        if near is None or not wires.joins(baseline.id(near), loss.far):
+            near = baseline.address(loss.near)
+        spots = [*dict.fromkeys([course.spot, *loss.spots])]
+        flows, back = self._answers(loss.wire, spots), wires.back(loss.near, loss.far)
+        both_ways = [(wires.upstream.item(loss.wire), loss.far)]
+        both_ways += [(baseline.router.item(loss.far), each) for each in back]
+        event = Event(
+            kind=Kind.LINK_DOWN,
+            subject=f"link {text(near)} {text(baseline.address(loss.far))}",
+            state="down",
+            last_normal=loss.last_normal,
+            first_seen=loss.first_seen,
+            confirmed=now,
+            near=text(near),
+            far=text(baseline.address(loss.far)),
+            example=course.example(),
+            witnesses=tuple(baseline.witness(*each) for flow in flows for each in flow.items()),
+            **self._impact.across(both_ways, loss.spots)._asdict(),
+        )
+        if last:
+            ends = {"near": last.event.near, "far": last.event.far}
+            event = replace(event, subject=last.event.subject, flapping=True, **ends)
+        flaps = last.flaps + 1 if last else 0
+        self._emit(event)
+        self._watch(
+            Failure(event, flows, {loss.far, *back}, loss.settled_at, flaps, [loss], [loss])
+        )
+
+    def _is_own(self, failure: Failure, loss: Loss) -> bool:
+        if failure.named:
+            return any(loss.wire == it.wire or loss.is_of_one_link(it) for it in failure.named)
+        baseline = self._wires.baseline
+        near, far = (parse(end or "::") for end in (failure.event.near, failure.event.far))
+        ours = [baseline.address(loss.near), baseline.address(loss.far)]
+        is_mate = far != ours[1] and share_a_link(far, ours[1])
+        is_between = baseline.identities([near, far]) == baseline.identities(ours)
+        return is_mate or (
+            is_between and (far == ours[1] or loss.last_normal <= failure.settled_at)
+        )
+
+    def _answers(self, wire: int, spots: list[Spot]) -> list[dict[Spot, Address]]:
+        wires, baseline = self._wires, self._wires.baseline
+        flows = [{spot: baseline.address(wires.far.item(wire))} for spot in spots]
+        if not wires.needs_near[wire]:
+            return flows
+        nears = [spot.at(spot.hop - 1 - wires.gap.item(wire)) for spot in spots]
+        heard = [baseline.measured(each).get(each.hop) for each in nears]
+        usual = baseline.address(wires.near.item(wire))
+        return [it | {at: a or usual} for it, at, a in zip(flows, nears, heard, strict=True)]
+
+    def _watch(self, failure: Failure) -> None:
+        self._open[failure.event.subject] = failure
+        self._prober.tasks.spawn(self._await_return(failure))
+
+    async def _await_return(self, failure: Failure) -> None:
+        prober, event = self._prober, failure.event
+        down_at = event.confirmed
+        for turn in count():
+            await prober.sleep(
+                min(FIRST_LOOK_S + LOOK_PART * (down_at - event.confirmed), LAST_LOOK_S)
+            )
+            flows, seen_at = [it for it in failure.flows if self._asker.present(it)], prober.now
+            is_up = flows and await self._stays_up(failure, flows[turn % len(flows)])
+            if is_up and (courses := await self._asker.traces([next(iter(flows[0]))])):
+                break
+            down_at = seen_at
+        self._emit(courses[0].sequel(event, Kind.LINK_UP, down_at, seen_at, prober.now))
+        self._open.pop(event.subject, None)
+        self._returned.append((prober.now, failure))
+        self._ended(failure)
+
+    async def _stays_up(self, failure: Failure, flow: dict[Spot, Address]) -> bool:
+        until = self._prober.now + HOLDS_S[min(failure.flaps, len(HOLDS_S) - 1)]
+        if not await self._answers_as_before(flow):
+            return False
+        while any([await self._answers_as_before(flow) for _ in range(2)]):
+            if self._prober.now >= until:
+                return True
+            await self._prober.sleep(FIRST_LOOK_S)
+        return False
+
+    async def _answers_as_before(self, flow: dict[Spot, Address]) -> bool:
+        results = await self._asker.results(flow.items())
+        return [each and each.responder for each in results] == [*flow.values()]

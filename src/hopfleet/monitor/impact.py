@@ -1,0 +1,59 @@
+"""How many paths cross each address, by a sample of the map's."""
+
+from collections.abc import Collection, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from hopfleet.maps import index as ix
+from hopfleet.maps.arcs import rows_under
+from hopfleet.maps.arrays import Array, distinct
+from hopfleet.maps.inference.listed import listed
+from hopfleet.maps.inference.walk import WIDTH, chunks
+from hopfleet.maps.paths import infer
+from hopfleet.monitor.baseline import Baseline, Spot
+
+SAMPLED_PAIRS = 100_000
+
+
+class Touched(NamedTuple):
+    paths: int
+    vantages: int
+    prefixes: int
+
+
+class Impact:
+    """Each routing class is sampled from as many vantages. In a small map, that is all."""
+
+    def __init__(self, baseline: Baseline) -> None:
+        self._baseline, vantages = baseline, len(baseline.sender)
+        self.sizes = np.bincount(baseline.routing_class, minlength=len(baseline.origin))
+        classes = np.argsort(-self.sizes)[: min(np.count_nonzero(self.sizes), SAMPLED_PAIRS)]
+        each = min(SAMPLED_PAIRS // len(classes), vantages)
+        self._class, self._scale = np.sort(classes).repeat(each), vantages / each
+        self._vantage = np.arange(len(self._class)) % vantages
+        keys = []
+        for chunk in chunks(len(self._class)):
+            at, address = listed(infer(baseline.index, self._vantage[chunk], self._class[chunk]))
+            keys.append(ix.pair_key(address, chunk.start + at // WIDTH))
+        self._key = distinct(np.concatenate(keys))  # address, pair
+        weights = self.sizes[self._class[ix.low(self._key)]] / (each * len(baseline.origin))
+        self.share = np.bincount(ix.high(self._key), weights, len(baseline.router))  # by address
+
+    def across(self, wires: Collection[tuple[int, int]], seen: Sequence[Spot]) -> Touched:
+        """Of each (upstream router, far address). The sample may miss what was `seen` there."""
+
+        def through(addresses: Array) -> Array:
+            return ix.low(self._key[rows_under(self._key, addresses)[1]])
+
+        router = self._baseline.router
+        crossing = [
+            np.intersect1d(through(np.flatnonzero(router == upstream)), through(np.array([far])))
+            for upstream, far in wires
+        ]
+        pairs = distinct(np.concatenate(crossing))
+        known = {(each.vantage, int(self._baseline.routing_class[each.prefix])) for each in seen}
+        vantages, classes = np.array([*known]).T
+        paths = max(self._scale * self.sizes[self._class[pairs]].sum(), self.sizes[classes].sum())
+        prefixes = self.sizes[np.union1d(self._class[pairs], classes)].sum()
+        return Touched(int(paths), len(np.union1d(self._vantage[pairs], vantages)), int(prefixes))

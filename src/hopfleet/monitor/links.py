@@ -1,0 +1,232 @@
+"""A sentinel on every wire, and what follows when its answer changes."""
+
+import math
+from collections.abc import Callable, Iterable
+from itertools import cycle
+
+import numpy as np
+
+from hopfleet.core.addresses import Address
+from hopfleet.core.events import Event
+from hopfleet.core.tasks import Task, Turnstile
+from hopfleet.maps.arrays import NONE, Array
+from hopfleet.monitor import locating
+from hopfleet.monitor.asking import Asker
+from hopfleet.monitor.baseline import Spot
+from hopfleet.monitor.crossings import Crossings
+from hopfleet.monitor.failures import Failure, Failures
+from hopfleet.monitor.impact import Impact
+from hopfleet.monitor.locating import CONVERGENCE_S, Loss
+from hopfleet.monitor.sentinels import Gate, Sentinels
+from hopfleet.monitor.wires import Wires
+
+PERIOD_S, BUSY_PERIOD_S = 55.0, 15.0
+BUSIEST, BUSY_SHARE = 0.1, 0.01  # of the wires, and of all paths: either makes a wire busy
+MOST_CHECKS = 256  # at once
+TRACED = 3  # of a wire's flows
+# New flows that look for a wire: at first, and before it is named, for each branch at its hop.
+FIRST_FLOWS, FLOWS_PER_BRANCH, MOST_FLOWS = 6, 8, 128
+
+
+class Links:
+    """Sentinel n asks wire n's far end, and n + len(wires) its near one where that is needed.
+
+    `suspect` is called with each flow that has left a wire for a reason that names no link.
+    """
+
+    def __init__(
+        self,
+        gate: Gate,
+        asker: Asker,
+        wires: Wires,
+        impact: Impact,
+        emit: Callable[[Event], None],
+        suspect: Callable[[Spot, Address], None],
+    ) -> None:
+        self._prober, self._asker, self._wires, self._suspect = gate.prober, asker, wires, suspect
+        self.failures = Failures(gate.prober, asker, wires, impact, emit, self._revive_all)
+        self._crossings = Crossings(gate.prober, asker, wires)
+        self._share = impact.share[wires.far]
+        self._turnstile = Turnstile(gate.prober.tasks, MOST_CHECKS)
+        self._checks: dict[int, Task[None]] = {}
+        self._moved: dict[int, list[Spot]] = {}  # the flows that last crossed, if not the map's
+        self._lost: dict[int, Loss] = {}
+        self.sentinels = it = Sentinels(gate, "sentinel", 2 * len(wires), self._alarm)
+        it.expected[:], it.by_router[len(wires) :] = np.append(wires.far, wires.near), True
+        it.period_s[:] = np.tile(np.where(self._is_favoured(), BUSY_PERIOD_S, PERIOD_S), 2)
+        it.spot[:] = np.tile(wires.first, 2)
+        it.spot["hop"][len(wires) :] -= 1 + wires.gap
+        is_watched = wires.first["hop"] > 0
+        it.begin(np.flatnonzero(np.append(is_watched, is_watched & wires.needs_near)))
+
+    async def sweep(self, wires: Iterable[int], since: float) -> list[Loss]:
+        """Check those that have not been crossed `since`, and return the lost ones."""
+        wires = list(wires)
+        due = [each for each in wires if each not in self._lost and self._normal_at(each) < since]
+        for check in [self._check(each) for each in due]:
+            await check
+        return [self._lost[each] for each in wires if each in self._lost]
+
+    def _is_favoured(self) -> Array:
+        wires, listed = self._wires, self._wires.baseline.index.addresses.inventory != NONE
+        is_favoured: Array = (self._share >= BUSY_SHARE) | listed[wires.near] | listed[wires.far]
+        is_favoured[np.argsort(-self._share)[: int(BUSIEST * len(wires))]] = True
+        return is_favoured
+
+    def _rows(self, wire: int) -> list[int]:
+        return [wire, wire + len(self._wires)][: 1 + self._wires.needs_near.item(wire)]
+
+    def _normal_at(self, wire: int) -> float:
+        return float(min(map(self.sentinels.normal_at.item, self._rows(wire))))
+
+    def _alarm(self, row: int) -> None:
+        if (wire := row % len(self._wires)) not in self._lost:
+            self._check(wire)
+
+    def _check(self, wire: int) -> Task[None]:
+        async def check(seen_at: float) -> None:
+            await self._turnstile.enter(-int(1e9 * self._share[wire]))
+            loss = await self._examine(wire, seen_at)
+            self._turnstile.leave()
+            del self._checks[wire]
+            if loss:
+                self._lost[wire] = loss
+                self.sentinels.due[self._rows(wire)] = math.inf
+                self._prober.tasks.spawn(self._follow(loss))
+            elif self._wires.first["hop"][wire]:
+                self.sentinels.begin(np.array(self._rows(wire)))
+
+        if wire not in self._checks:
+            self._checks[wire] = self._prober.tasks.spawn(check(self._prober.now))
+        return self._checks[wire]
+
+    async def _examine(self, wire: int, seen_at: float) -> Loss | None:
+        """Look ever harder for a flow that crosses it, which becomes its sentinel."""
+        wires, asker, crossings, began = self._wires, self._asker, self._crossings, self._prober.now
+        own, far = self.sentinels.spot_of(wire), wires.baseline.address(wires.far.item(wire))
+        if not own.hop or await crossings.among(wire, asker.present([own])):
+            self.sentinels.normal_at[self._rows(wire)] = began
+            return None
+        standing = asker.present([own, *self._moved.get(wire, wires.spots(wire))])
+        found = await crossings.among(wire, asker.present([*standing, *wires.spots(wire)]))
+        courses = [] if found else await asker.traces(_most_unlike(standing)[:TRACED])
+        shifted = [it.spot.at(hop) for it in courses for hop, a in it.hops.items() if a == far]
+        found = found or await crossings.among(wire, shifted)
+        found = found or await crossings.of_new_flows(wire, standing, FIRST_FLOWS)
+        if found := found or await crossings.sighted(wire):
+            self._move(wire, found, began)
+            if own not in found and own in standing:
+                self._suspect(own, far)
+            return None
+        heard = await asker.without_outages(courses)
+        if not heard or all(map(locating.is_merely_mute, heard)):
+            return None
+        deaf = {each.spot.vantage for each in courses if each not in heard}
+        spots = [each for each in standing if each.vantage not in deaf] or [heard[0].spot]
+        return Loss(wires, wire, self._normal_at(wire), seen_at, spots, heard)
+
+    def _move(self, wire: int, spots: list[Spot], crossed_at: float) -> None:
+        far, self._moved[wire] = spots[0], spots
+        self.sentinels.spot[wire] = far
+        self.sentinels.spot[wire + len(self._wires)] = far.at(
+            far.hop - 1 - self._wires.gap.item(wire)
+        )
+        self.sentinels.normal_at[self._rows(wire)] = crossed_at
+
+    async def _follow(self, loss: Loss) -> None:
+        """Find the cause, and then wait for the wire to come into use again."""
+        if not await self._explain(loss):
+            self._suspect(loss.courses[0].spot, self._wires.baseline.address(loss.far))
+        for spot in cycle(dict.fromkeys([*loss.spots, *self._wires.spots(loss.wire)])):
+            await self._prober.sleep(self.sentinels.period_s.item(loss.wire))
+            if not self._stands(loss):
+                return
+            self._refute(loss, await self._crossings.among(loss.wire, self._asker.present([spot])))
+
+    async def _explain(self, loss: Loss) -> bool:
+        """Whether a link's failure is behind it. That is announced, if it is news."""
+        if self.failures.absorb(loss):
+            return True
+        others = await self.sweep(locating.on_most(self._wires, loss.paths), loss.first_seen)
+        others = [it for it in others if it is not loss and loss.last_normal <= it.settled_at]
+        if len(rivals := [loss] if loss.is_the_end else locating.contenders([loss, *others])) > 1:
+            await self._prober.tasks.gather(map(self._try_directly, rivals))
+        if self.failures.absorb(loss):
+            return True
+        cause = locating.likeliest(rivals)
+        if await self._has_failed(cause) and not self.failures.absorb(cause):
+            self.failures.announce(cause)
+        return self.failures.absorb(loss)
+
+    async def _try_directly(self, loss: Loss) -> None:
+        baseline = self._wires.baseline
+
+        async def ask() -> None:
+            asks = (
+                self._asker.way_into(it.spot, baseline.address(loss.far)) for it in loss.courses
+            )
+            before = baseline.identities(await self._prober.tasks.gather(asks))
+            loss.is_passable = baseline.identity[loss.near] in before
+
+        loss.trial = loss.trial or self._prober.tasks.spawn(ask())
+        await loss.trial
+
+    async def _has_failed(self, loss: Loss) -> bool:
+        """A wire toward one origin also loses its flows when that origin changes its routes."""
+        wires, asker, crossings, wire = self._wires, self._asker, self._crossings, loss.wire
+        is_own = wires.baseline.index.addresses.inventory[loss.far] != NONE
+        is_transit = len(loss.origins) > 1
+        if not loss.is_cut:
+            if not (is_transit or loss.is_bypassed):
+                return False
+        elif not (loss.is_the_end and (is_transit or is_own)):
+            await self._prober.until(loss.first_seen + CONVERGENCE_S)
+            is_shown = (
+                await self._has_way_round(loss)
+                if loss.is_the_end
+                else is_transit and min(loss.origins) > 0
+            )
+            if not is_shown:
+                return False
+        branches = max([*path.values()].count(path.get(loss.far, 0)) for path in loss.paths)
+        flows = min(FLOWS_PER_BRANCH * (branches or MOST_FLOWS), MOST_FLOWS)
+        found = await crossings.of_new_flows(wire, loss.spots, 0 if loss.is_cut else flows)
+        # A silence counts only between two signs that its vantage hears.
+        is_sure = bool(await asker.without_outages(loss.courses))
+        found = found or await crossings.among(wire, asker.present(loss.spots), tries=2)
+        is_sure = is_sure and bool(
+            asker.present(loss.spots) and await asker.without_outages(loss.courses)
+        )
+        if not (found or is_sure):
+            self._revive(loss)
+        self._refute(loss, found)
+        return self._stands(loss)
+
+    async def _has_way_round(self, loss: Loss) -> bool:
+        """Whether any flow still gets to the end."""
+        spots = self._asker.from_elsewhere(loss.spots[0], 2 * TRACED)
+        return not all(each.falls_short for each in await self._asker.traces(spots))
+
+    def _stands(self, loss: Loss) -> bool:
+        return self._lost.get(loss.wire) is loss
+
+    def _refute(self, loss: Loss, crossing: list[Spot]) -> None:
+        if crossing and self._stands(loss):
+            self._move(loss.wire, crossing, self._prober.now)
+            self._revive(loss)
+
+    def _revive(self, loss: Loss) -> None:
+        if self._stands(loss):
+            del self._lost[loss.wire]
+            self._moved.pop(loss.wire, None)
+            self.sentinels.begin(np.array(self._rows(loss.wire)))
+
+    def _revive_all(self, failure: Failure) -> None:
+        for loss in failure.losses:
+            self._revive(loss)
+
+
+def _most_unlike(spots: list[Spot]) -> list[Spot]:
+    """One of each vantage first."""
+    firsts = {each.vantage: each for each in reversed(spots)}
+    return sorted(spots, key=lambda each: firsts[each.vantage] != each)

@@ -1,0 +1,143 @@
+"""Locating: which of the wires that have lost their flows is the one that failed.
+
+The others lead only to it or from it, or their few flows were dealt out anew.
+"""
+
+from collections import Counter
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
+
+from hopfleet.core.addresses import share_a_link
+from hopfleet.core.tasks import Task
+from hopfleet.maps.arrays import NONE
+from hopfleet.monitor.baseline import Spot
+from hopfleet.monitor.courses import Course
+from hopfleet.monitor.wires import Wires
+
+# The same change can reach flows this much apart: as routers update, and while routing converges.
+SPREAD_S, CONVERGENCE_S = 2.0, 35.0
+AS_MANY = 0.75  # of the most paths that list any one wire; the map lacks some branches
+
+
+@dataclass(eq=False)
+class Loss:
+    """A wire that no flow was found to cross any more."""
+
+    wires: Wires
+    wire: int
+    last_normal: float
+    first_seen: float
+    spots: list[Spot]  # that crossed it until then
+    courses: list[Course]  # of a few of those
+    is_passable: bool = False  # probes to its far address still come by its near router
+    trial: Task[None] | None = None  # that finds that out
+    paths: list[dict[int, int]] = field(init=False)  # of the spots, as from `Baseline.listed`
+
+    def __post_init__(self) -> None:
+        wires, wire = self.wires, self.wire
+        self.near, self.far, self.gap = (int(c[wire]) for c in (wires.near, wires.far, wires.gap))
+        self.paths = list(map(wires.baseline.listed, self.spots))
+
+    @property
+    def origins(self) -> set[int]:
+        return {self.wires.baseline.origin.item(each.prefix) for each in self.spots}
+
+    @property
+    def is_cut(self) -> bool:
+        return any(each.falls_short for each in self.courses)
+
+    @property
+    def is_the_end(self) -> bool:
+        """Flows get as far as its near router, and are dropped or sent back there."""
+        return any(
+            each.falls_short
+            and max(each.meets(self.near), default=-9) >= each.top - each.is_turned_back
+            for each in self.courses
+        )
+
+    @property
+    def is_bypassed(self) -> bool:
+        """A flow still passes its near router, and then a parallel link or a short way round."""
+        rejoins = [self.far, *self.wires.after(self.far)]
+        return any(
+            (at := each.meets(self.near)) and at[0] < max(each.meets(end), default=0)
+            for each in self.courses
+            for end in rejoins
+            if end in each.listed or end == self.far
+        )
+
+    @property
+    def settled_at(self) -> float:
+        """A wire that was in use after this has been lost to something else."""
+        return self.first_seen + (CONVERGENCE_S if self.is_cut else SPREAD_S)
+
+    def is_of_one_link(self, other: "Loss") -> bool:
+        """With the other in either direction, or between the same two routers."""
+        wires, baseline = self.wires, self.wires.baseline
+        if self.far != other.far and share_a_link(*map(baseline.address, (self.far, other.far))):
+            return True
+        if self.last_normal > other.settled_at:
+            return False
+        ours, theirs = (
+            {baseline.identity[it.near], baseline.identity[it.far]} for it in (self, other)
+        )
+        # A router that is silent or answers from its egress does not show the link into it.
+        are_veiled = all(it.gap or wires.ends_in_egress(it.wire) for it in (self, other))
+        has_same_start = baseline.identity[self.near] == baseline.identity[other.near]
+        return ours == theirs or self.far == other.far or (are_veiled and has_same_start)
+
+
+def is_merely_mute(course: Course) -> bool:
+    """Whether nothing but the silence of its spot's router speaks for a change."""
+    hop = course.spot.hop
+    is_as_before = all(
+        course.hops.get(h, address) == address for h, address in course.before.items()
+    )
+    goes_on_alike = hop + 1 not in course.strange and hop - 1 not in course.strange
+    return hop not in course.hops and is_as_before and goes_on_alike and not course.falls_short
+
+
+def on_most(wires: Wires, paths: Sequence[Mapping[int, int]]) -> list[int]:
+    """The wires that at least half of the paths list."""
+    counts = Counter(wire for path in paths for wire in _on(wires, path))
+    return [wire for wire, count in counts.items() if 2 * count >= len(paths)]
+
+
+def _on(wires: Wires, path: Collection[int]) -> Iterable[int]:
+    routers = {*wires.baseline.router[[*path]].tolist()}
+    into = (wire for address in path for wire in wires.into(address))
+    return (it for it in into if not wires.is_shared[it] or wires.upstream.item(it) in routers)
+
+
+def contenders(losses: Sequence[Loss]) -> list[Loss]:
+    """Every path that lost any of the wires had a branch across the failed one."""
+    paths = [path for each in losses for path in each.paths]
+    counts = Counter(wire for path in paths for wire in _on(losses[0].wires, path))
+    most = max(counts[each.wire] for each in losses)
+    return [each for each in losses if each.is_the_end] or [
+        each for each in losses if counts[each.wire] >= AS_MANY * most
+    ]
+
+
+def likeliest(losses: Sequence[Loss]) -> Loss:
+    """Of wires that carried the same paths, in a row or side by side."""
+    wires, identity = losses[0].wires, losses[0].wires.baseline.identity
+
+    def doubts(loss: Loss) -> tuple[float, ...]:
+        beside = [
+            each
+            for each in losses
+            if identity[each.near] == identity[loss.near]
+            or identity[each.far] == identity[loss.far]
+        ]
+        # An egress address goes with the link that leaves by it, and all go with the one before.
+        is_egress = wires.ends_in_egress(loss.wire)
+        is_own_exit = is_egress and len({each.far for each in beside}) == 1
+        failures = 1 if is_egress or loss.gap else len({each.far for each in beside})
+        before = sum(
+            any(0 < path.get(each.far, NONE) < path.get(loss.far, NONE) for path in loss.paths)
+            for each in losses
+        )
+        return is_own_exit, loss.is_passable, failures, before
+
+    return min(losses, key=doubts)

@@ -1,0 +1,85 @@
+"""The monitor as its shard sees it."""
+
+from collections.abc import Iterable
+from functools import partial
+from pathlib import Path
+from typing import NoReturn
+
+from msgspec.structs import replace
+
+from hopfleet.core.addresses import Address
+from hopfleet.core.events import Event, Kind, Reading
+from hopfleet.core.job import Job
+from hopfleet.maps.reader import Map
+from hopfleet.monitor.asking import Asker
+from hopfleet.monitor.baseline import Baseline, Spot
+from hopfleet.monitor.impact import Impact
+from hopfleet.monitor.links import Links
+from hopfleet.monitor.outages import Outages
+from hopfleet.monitor.pairs import Pairs, mapped_pairs
+from hopfleet.monitor.reroutes import Reroutes
+from hopfleet.monitor.routes import Routes
+from hopfleet.monitor.samples import Samples
+from hopfleet.monitor.sentinels import TICK_S, Gate
+from hopfleet.monitor.wires import Wires
+from hopfleet.planner.probing import Prober
+
+
+class Chart:
+    """All that a monitor takes from a map. A large one needs seconds, so make it in a thread."""
+
+    def __init__(self, job: Job, map_dir: Path) -> None:
+        self.baseline = baseline = Baseline(job, Map(map_dir))
+        self.wires, self.impact = Wires(baseline), Impact(baseline)
+        self.samples, self.pairs = Samples(baseline), mapped_pairs(baseline)
+        self.version = baseline.map.manifest.version
+
+
+class Monitor:
+    """It runs on the prober's tasks. `open_events` are those that earlier monitors left open."""
+
+    def __init__(
+        self, prober: Prober, chart: Chart, open_events: Iterable[Event], has_round: bool
+    ) -> None:
+        self._events: list[Event] = []
+        self._gate = gate = Gate(prober, chart.baseline, has_round)
+        asker, samples, emit = Asker(prober, chart.wires), chart.samples, self._emit
+        self._links = links = Links(gate, asker, chart.wires, chart.impact, emit, self._suspect)
+        outages = Outages(gate, asker, samples, emit)
+        reroutes = Reroutes(gate, asker, samples, links.failures, emit)
+        self._routes = Routes(gate, asker, samples, links, outages, reroutes)
+        suspect = partial(self._routes.suspect, is_watched=True)
+        self._pairs = Pairs(gate, asker, chart.pairs, emit, suspect)
+        resume = {
+            Kind.LINK_DOWN: links.failures.resume,
+            Kind.UNREACHABLE: outages.resume,
+            Kind.REROUTED: reroutes.resume,
+            Kind.LATENCY: self._pairs.resume,
+        }
+        for event in open_events:
+            resume[event.kind](event)
+        prober.tasks.spawn(self._run())
+
+    def take(self) -> tuple[list[Event], list[Reading]]:
+        """What is new since the last call."""
+        events, readings = self._events, list(self._pairs.readings.values())
+        self._events, self._pairs.readings = [], {}
+        return events, readings
+
+    async def _run(self) -> NoReturn:
+        ticks = [self._links.sentinels.tick, self._routes.tick, self._pairs.tick]
+        while True:
+            self._gate.baseline.flows.random.shuffle(ticks)  # so that none starves at a busy router
+            for tick in ticks:
+                tick()
+            await self._gate.prober.sleep(TICK_S)
+
+    def _suspect(self, spot: Spot, expected: Address) -> None:
+        self._routes.suspect(spot, expected)
+
+    def _emit(self, event: Event) -> None:
+        """What no sentinel has seen as it was, the round has."""
+        manifest = self._gate.baseline.map.manifest
+        last_normal = event.last_normal if event.last_normal > 0 else manifest.started
+        last_normal = min(last_normal, event.first_seen)
+        self._events.append(replace(event, id=0, map=manifest.version, last_normal=last_normal))

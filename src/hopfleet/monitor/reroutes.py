@@ -1,0 +1,179 @@
+"""Routing classes that have taken another way, with no link to blame."""
+
+from collections.abc import Callable, Collection
+from contextlib import suppress
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from hopfleet.core.addresses import Address, parse, text
+from hopfleet.core.events import Event, Kind
+from hopfleet.monitor.asking import Asker
+from hopfleet.monitor.baseline import Spot
+from hopfleet.monitor.courses import Course
+from hopfleet.monitor.failures import Failures
+from hopfleet.monitor.locating import CONVERGENCE_S
+from hopfleet.monitor.samples import Samples
+from hopfleet.monitor.sentinels import Gate
+from hopfleet.planner.probing import Unsent
+
+# Repeats that must all get one new answer, which a per-packet balancer would not give: of the
+# first flow, and of each that bears it out.
+FIRST_REPEATS, REPEATS = 16, 6
+SAMPLED, TRACED = 16, 3  # flows toward its class, and as many toward its origin; of the changed
+LOOK_S = 30.0  # between looks for a further change
+
+
+@dataclass(eq=False)
+class _Reroute:
+    event: Event
+    classes: set[int]
+    origin: int
+
+    @property
+    def way(self) -> dict[int, Address]:
+        hops = self.event.example.after if self.event.example else ()
+        return {hop: parse(each) for hop, each in enumerate(hops, 1) if each}
+
+
+class Reroutes:
+    def __init__(
+        self,
+        gate: Gate,
+        asker: Asker,
+        samples: Samples,
+        failures: Failures,
+        emit: Callable[[Event], None],
+    ) -> None:
+        self._prober, self._baseline, self._random = gate.prober, gate.baseline, gate.random
+        self._asker, self._samples, self._failures, self._emit = asker, samples, failures, emit
+        self._open: dict[str, _Reroute] = {}
+
+    def resume(self, event: Event) -> None:
+        """A newer map may have the new way, and then there is nothing left to follow."""
+        baseline = self._baseline
+        if not (answers := baseline.spots_for(event.witnesses)):
+            return
+        spot, old = next(iter(answers.items()))
+        is_of_this_map = event.map in (0, baseline.map.manifest.version)
+        if is_of_this_map or baseline.id(parse(event.far or "::")) not in baseline.listed(spot):
+            reroute = _Reroute(event, self._classes(answers), baseline.origin.item(spot.prefix))
+            self._open[event.subject] = reroute
+            self._prober.tasks.spawn(self._follow(reroute, spot, old))
+
+    def is_news(self, course: Course) -> bool:
+        """Whether it has left its pair's branches, other than as an event has said."""
+        baseline, prefix = self._baseline, course.spot.prefix
+        return bool(course.strange and course.differing) and not any(
+            baseline.routing_class.item(prefix) in each.classes
+            or (
+                each.origin == baseline.origin[prefix]
+                and {*course.strange.values()} & {*each.way.values()}
+            )
+            for each in self._open.values()
+        )
+
+    async def confirm(self, first: Course, seen_at: float, is_watched: bool) -> None:
+        asker, baseline = self._asker, self._baseline
+        spot = first.spot.at(hop := first.differing[-1])
+        if not await self._new_answer(spot, first.before[hop], FIRST_REPEATS):
+            return
+        drawn = self._samples.around(spot.prefix, SAMPLED, self._random)
+        asked = [
+            it
+            for it in asker.present(drawn)
+            if it[:3] != spot[:3] and not self._is_diverted(it, seen_at)
+        ]
+        heard = await self._prober.tasks.gather(
+            self._new_answer(it, drawn[it], REPEATS) for it in asked
+        )
+        changed = [each for each, answer in zip(asked, heard, strict=True) if answer]
+        others = [each for each in await asker.traces(changed[:TRACED]) if each.strange]
+        if not (others or is_watched or await self._ends_elsewhere(first)):
+            return
+        if self._is_diverted(spot, seen_at):
+            return
+        answers = {spot: first.before[hop]} | {each: drawn[each] for each in changed}
+        classes = self._classes(answers)
+        for known in self._open.values():  # one router may have turned many origins' paths
+            if all(known.event.far in [*map(text, it.strange.values())] for it in [first, *others]):
+                known.classes |= classes
+                return
+        example, sizes = first.example(), self._samples.sizes
+        prefixes = int(sizes[self._samples.classes.searchsorted([*classes])].sum()) if others else 1
+        tried = len({each.vantage for each in [spot, *asked]})
+        vantages = len(baseline.sender) * len({each.vantage for each in answers}) // tried
+        event = Event(
+            kind=Kind.REROUTED,
+            subject=f"route {baseline.prefix_text(baseline.routing_class.item(spot.prefix))}",
+            state="",
+            last_normal=0.0,
+            first_seen=seen_at,
+            confirmed=self._prober.now,
+            asn=baseline.asn(spot.prefix),
+            prefix=example.prefix if prefixes == 1 else None,
+            paths=vantages * prefixes,
+            vantages=vantages,
+            prefixes=prefixes,
+            example=example,
+            witnesses=tuple(baseline.witness(*each) for each in answers.items()),
+        )
+        self._emit(event := _parting(event, first, min(first.strange), hop))
+        self.resume(event)
+
+    def _classes(self, spots: Collection[Spot]) -> set[int]:
+        return {self._baseline.routing_class.item(each.prefix) for each in spots}
+
+    def _is_diverted(self, spot: Spot, since: float) -> bool:
+        return self._failures.across(self._baseline.listed(spot), since) is not None
+
+    async def _new_answer(self, spot: Spot, old: Address, repeats: int) -> Address | None:
+        """The one that it steadily gets in place of the old."""
+        with suppress(Unsent):
+            if (new := await self._asker.ask(spot, old)) and new != old:
+                answers = await self._asker.repeat(spot, new, repeats)
+                return new if answers.keys() == {new} and 4 * answers[new] >= 3 * repeats else None
+        return None
+
+    async def _ends_elsewhere(self, course: Course) -> bool:
+        """Whether its prefix alone has moved, to a last hop at which other vantages end too."""
+        if course.top not in course.strange:
+            return False
+        old = self._baseline.index.prefixes.last_hop.item(course.spot.prefix)
+        others = await self._asker.traces(self._asker.from_elsewhere(course.spot, 2))
+        return bool(others) and not any(it.meets(old) or it.falls_short for it in [course, *others])
+
+    async def _follow(self, reroute: _Reroute, spot: Spot, mapped: Address) -> None:
+        """Report each further change of its first flow, until that is as the map has it."""
+        prober, steady_at = self._prober, reroute.event.confirmed
+        while reroute.event.state:
+            await prober.sleep(LOOK_S)
+            seen_at, event, way = prober.now, reroute.event, reroute.way
+            if not await self._new_answer(spot, last := way.get(spot.hop, mapped), REPEATS):
+                steady_at = seen_at
+                continue
+            await prober.sleep(CONVERGENCE_S)
+            new = await self._new_answer(spot, last, FIRST_REPEATS)
+            for course in await self._asker.traces([spot] if new else []):
+                passed = {*map(self._baseline.id, way.values())}
+                if course.falls_short or course.hops.get(spot.hop) != new:
+                    break
+                sequel = course.sequel(event, Kind.REROUTED, steady_at, seen_at, prober.now)
+                parts = min(
+                    h for h, a in course.hops.items() if way.get(h, a) != a or h == spot.hop
+                )
+                reroute.event = _parting(
+                    replace(sequel, witnesses=event.witnesses), course, parts, spot.hop
+                )
+                if new == mapped:
+                    reroute.event = replace(reroute.event, state="", witnesses=())
+                if new == mapped or not self._failures.across(passed, steady_at):
+                    self._emit(reroute.event)
+        self._open.pop(reroute.event.subject, None)
+
+
+def _parting(event: Event, course: Course, parts: int, watched: int) -> Event:
+    """Its place is the first hop that is new, and the router before that."""
+    before = [address for hop, address in course.hops.items() if hop < parts]
+    near, far = text(before[-1]) if before else None, text(course.hops[parts])
+    return replace(event, near=near, far=far, state=f"by {text(course.hops[watched])}")

@@ -1,0 +1,110 @@
+"""A roving sentinel for every routing class, and changes that no failed link explains."""
+
+from contextlib import suppress
+
+import numpy as np
+
+from hopfleet.core.addresses import Address
+from hopfleet.core.tasks import Turnstile
+from hopfleet.maps.arrays import NONE, Array
+from hopfleet.monitor import locating
+from hopfleet.monitor.asking import Asker
+from hopfleet.monitor.baseline import Spot
+from hopfleet.monitor.courses import Course
+from hopfleet.monitor.links import Links
+from hopfleet.monitor.outages import Outages
+from hopfleet.monitor.reroutes import Reroutes
+from hopfleet.monitor.samples import Samples
+from hopfleet.monitor.sentinels import Gate, Sentinels
+from hopfleet.planner.probing import Unsent
+
+LEAST_PERIOD_S, MOST_PER_S = 15.0, 600  # for one class, and for all
+MOST_INQUIRIES = 64  # that send probes at once
+
+
+class Routes:
+    def __init__(
+        self,
+        gate: Gate,
+        asker: Asker,
+        samples: Samples,
+        links: Links,
+        outages: Outages,
+        reroutes: Reroutes,
+    ) -> None:
+        self._gate, self._prober, self._asker, self._samples = gate, gate.prober, asker, samples
+        self._links, self._outages, self._reroutes = links, outages, reroutes
+        self._turnstile = Turnstile(gate.prober.tasks, MOST_INQUIRIES)
+        self._examined: set[int] = set()  # classes
+        self._held: set[int] = set()  # origins
+        self.sentinels = Sentinels(gate, "rover", len(samples.classes), self._alarm)
+        self.sentinels.period_s[:] = max(LEAST_PERIOD_S, len(samples.classes) / MOST_PER_S)
+        self.sentinels.begin(self._move(np.arange(len(samples.classes))))
+
+    def tick(self) -> None:
+        if len(normal := self.sentinels.tick()):
+            self._move(normal)
+
+    def suspect(self, spot: Spot, expected: Address, is_watched: bool = False) -> None:
+        """Look into a flow that no longer gets the expected answer."""
+        group = self._gate.baseline.routing_class.item(spot.prefix)
+
+        async def inquire() -> None:
+            with suppress(Unsent):
+                await self._inquire(spot, expected, is_watched)
+            self._examined.remove(group)
+
+        if group not in self._examined and not self._outages.covers(spot.prefix):
+            self._examined.add(group)
+            self._prober.tasks.spawn(inquire())
+
+    def _move(self, rows: Array) -> Array:
+        """To other replies of their classes. Return those that have found one."""
+        spots, addresses = self._samples.draw(rows, self._gate.random)
+        moved: Array = rows[is_found := addresses != NONE]
+        self.sentinels.spot[moved], self.sentinels.expected[moved] = (
+            spots[is_found],
+            addresses[is_found],
+        )
+        return moved
+
+    def _alarm(self, row: int) -> None:
+        sentinels = self.sentinels
+        self.suspect(
+            sentinels.spot_of(row), self._gate.baseline.address(sentinels.expected.item(row))
+        )
+        self._move(np.array([row]))
+        sentinels.resume(row)
+
+    async def _inquire(self, spot: Spot, expected: Address, is_watched: bool) -> None:
+        seen_at, origin = self._prober.now, self._gate.baseline.origin.item(spot.prefix)
+        if not (course := await self._changed(spot, expected, seen_at)) or origin in self._held:
+            return
+        self._held.add(origin)
+        try:
+            await self._links.sweep(locating.on_most(course.wires, [course.listed]), seen_at)
+            await self._prober.until(seen_at + locating.CONVERGENCE_S)
+            if not (course := await self._changed(spot, expected, seen_at)):
+                return
+            if course.falls_short:
+                failure = self._links.failures.across(course.listed, seen_at)
+                await self._outages.confirm(course, seen_at, failure.event if failure else None)
+            else:
+                await self._reroutes.confirm(course, seen_at, is_watched)
+        finally:
+            self._held.remove(origin)
+
+    async def _changed(self, spot: Spot, expected: Address, seen_at: float) -> Course | None:
+        """Its course, if that has changed in a way that is not known yet."""
+        await self._turnstile.enter(0)
+        try:
+            if expected in (answers := await self._asker.repeat(spot, expected, 2)):
+                return None
+            failure = self._links.failures.across(self._gate.baseline.listed(spot), seen_at)
+            if failure and answers and not failure.is_cut:
+                return None
+            course = await self._asker.trace(spot)
+        finally:
+            self._turnstile.leave()
+        is_news = course.falls_short or (not failure and self._reroutes.is_news(course))
+        return course if is_news else None

@@ -1,0 +1,51 @@
+"""Random replies of the last round, by routing class or by origin."""
+
+import numpy as np
+
+from hopfleet.core.addresses import Address
+from hopfleet.core.probes import Outcome
+from hopfleet.maps.arrays import NONE, Array, search
+from hopfleet.monitor.baseline import SPOT, Baseline, Spot, spots_in
+
+DRAWS = 4  # for one that can be sent again
+
+
+class Samples:
+    def __init__(self, baseline: Baseline) -> None:
+        self._baseline = baseline
+        self._members = baseline.routing_class.argsort(kind="stable")
+        ordered = baseline.routing_class[self._members]
+        self.classes, self._starts, self.sizes = np.unique(
+            ordered, return_index=True, return_counts=True
+        )
+
+    def draw(self, rows: Array, random: np.random.Generator) -> tuple[Array, Array]:
+        """For each of these rows of `classes`, a spot and who answered there, or NONE.
+
+        Half go toward the prefix that the class's tree was traced to, from any vantage and to any
+        hop. The others go to any member, and so mostly to last hops.
+        """
+        baseline, replies = self._baseline, self._baseline.index.replies
+        spots, addresses = np.zeros(len(rows), SPOT), np.full(len(rows), NONE)
+        for _ in range(DRAWS if len(replies.flow_key) else 0):
+            at = np.flatnonzero(addresses == NONE)
+            members = self._members[self._starts[rows[at]] + random.integers(self.sizes[rows[at]])]
+            prefixes = np.where(random.random(len(at)) < 0.5, self.classes[rows[at]], members)
+            start, stop = (search(replies.key, prefixes.astype(np.int64) + n << 32) for n in (0, 1))
+            at, drawn = at[start < stop], random.integers(start[start < stop], stop[start < stop])
+            spots[at], address = baseline.spots_of(drawn), replies.address[drawn]
+            is_steady = baseline.index.addresses.seen[address] & ~baseline.wavers[address]
+            is_hop = replies.outcome(drawn) == Outcome.TIME_EXCEEDED
+            addresses[at] = np.where(is_steady & is_hop & baseline.allows(spots[at]), address, NONE)
+        return spots, addresses
+
+    def around(self, prefix: int, count: int, random: np.random.Generator) -> dict[Spot, Address]:
+        """Up to `count` toward its class, and as many toward any class of its origin."""
+        own = self.classes.searchsorted(self._baseline.routing_class[[prefix] * count])
+        spots, ids = self.draw(np.append(own, random.choice(self.of_origin(prefix), count)), random)
+        addresses = map(self._baseline.address, ids[ids != NONE].tolist())
+        return dict(zip(spots_in(spots[ids != NONE]), addresses, strict=True))
+
+    def of_origin(self, prefix: int) -> Array:
+        """The rows of its origin's classes."""
+        return np.flatnonzero(self._baseline.origin[self.classes] == self._baseline.origin[prefix])

@@ -1,0 +1,113 @@
+"""The map's links as *wires*, each with a few flows that crossed it.
+
+A wire is an upstream router and the address that answers after it. The map has a link for each way
+into that router, and all of them fail together.
+"""
+
+from itertools import pairwise
+
+import numpy as np
+
+from hopfleet.core.addresses import share_a_link
+from hopfleet.core.probes import Outcome
+from hopfleet.maps import index as ix
+from hopfleet.maps.arrays import NONE, Array, distinct, find, hashed, inverse
+from hopfleet.maps.hops import flow_steps
+from hopfleet.maps.sightings import link_key, link_of
+from hopfleet.monitor.baseline import SPOT, Baseline, Spot, spot_array, spots_in
+
+PLACES = 4  # for witnesses that differ in their vantages, and as many for origins
+_REPLIES_AT_ONCE = 1 << 18
+
+
+class Wires:
+    """In order of `far`."""
+
+    def __init__(self, baseline: Baseline) -> None:
+        self.baseline, index, router = baseline, baseline.index, baseline.router
+        links = index.links.take(index.links.doubt == 0)
+        keys = link_key(links.far, router[links.near], links.gap)
+        self._key, rows = np.unique(keys, return_index=True)
+        self.far, self.upstream, self.gap = link_of(self._key)
+        self.near = links.near[rows]  # one of the upstream router's addresses
+        self._onward = distinct(ix.pair_key(self.upstream, self.far))
+        self._next = distinct(ix.pair_key(links.near, links.far))
+        ways_in = np.bincount(self.far, minlength=len(router))
+        # Such an address is a loopback, an egress or on a LAN, so the hop before tells the wire.
+        self.is_shared = ways_in[self.far] > 1
+        self.witnesses = np.zeros((len(self), 2 * PLACES + 1), SPOT)
+        self._find_witnesses()
+        # So may be a router's only one, which a detour would show too. That matters in transit.
+        is_sole = (
+            np.bincount(baseline.identity[distinct(self.far)])[baseline.identity[self.far]] == 1
+        )
+        is_there = self.witnesses["hop"] > 0
+        self.first = self.witnesses[np.arange(len(self)), is_there.argmax(axis=1)]
+        origins = baseline.origin[self.witnesses["prefix"]].T
+        is_transit = (is_there.T & (origins != baseline.origin[self.first["prefix"]])).any(axis=0)
+        self.needs_near = self.is_shared | is_sole & is_transit
+
+    def __len__(self) -> int:
+        return len(self.far)
+
+    def into(self, address: int) -> range:
+        return range(*self.far.searchsorted(np.array([address, address + 1], self.far.dtype)))
+
+    def after(self, address: int) -> list[int]:
+        """The addresses that follow its router."""
+        return ix.partners(self._onward, int(self.baseline.router[address]))
+
+    def joins(self, near: int, far: int) -> bool:
+        """Whether the map has a link with these very addresses."""
+        return far in ix.partners(self._next, near)
+
+    def back(self, near: int, far: int) -> list[int]:
+        """The far addresses of a link's other direction. A subnet tells parallel links apart."""
+        if NONE in (near, far):
+            return []
+        address, identity = self.baseline.address, self.baseline.identity
+        beside = [id for id in (far - 1, far + 1) if 0 <= id < len(identity) and self.into(id)]
+        mates = [id for id in beside if share_a_link(address(id), address(far))]
+        returning = [id for id in self.after(far) if identity[id] == identity[near]]
+        return mates or returning[: len(returning) == 1]
+
+    def spots(self, wire: int) -> list[Spot]:
+        return list(dict.fromkeys(spots_in(self.witnesses[wire])))
+
+    def ends_in_egress(self, wire: int) -> bool:
+        """Its far router answers from the interface by which the probe would have left."""
+        far, address = int(self.far[wire]), self.baseline.address
+        return any(share_a_link(address(far), address(it)) for it in ix.partners(self._next, far))
+
+    def _between(self, near: Array, far: Array, gap: Array) -> Array:
+        return find(self._key, link_key(far, self.baseline.router[near], gap))
+
+    def _find_witnesses(self) -> None:
+        baseline, replies = self.baseline, self.baseline.index.replies
+        sole = inverse(np.where(self.is_shared, NONE, self.far), len(baseline.router))
+        cuts = replies.key.searchsorted(replies.key[::_REPLIES_AT_ONCE] >> 16 << 16)
+        for bounds in pairwise([*cuts, len(replies.key)] if len(replies.flow_key) else []):
+            rows = np.arange(*bounds)
+            near, far, gap, *_ = flow_steps(replies, rows)
+            self._offer(self._between(replies.address[near], replies.address[far], gap), far)
+            rows = rows[replies.outcome(rows) == Outcome.TIME_EXCEEDED]
+            self._offer(sole[replies.address[rows]], rows)
+        # The flow that proved a link is the steadiest, and all that an older map has.
+        table = baseline.index.passages
+        hosts = np.ascontiguousarray(table.target).view(">u2")[7::8].astype(np.uint32)
+        spots = spot_array(table.vantage, table.prefix, hosts << 16 | table.flow, table.hop)
+        wires = self._between(table.near, table.far, table.gap)
+        kept = (wires != NONE) & baseline.allows(spots)
+        self.witnesses[wires[kept], 0] = spots[kept]
+        self.witnesses["hop"] *= baseline.allows(self.witnesses.ravel()).reshape(-1, 2 * PLACES + 1)
+
+    def _offer(self, wires: Array, rows: Array) -> None:
+        spots, wires = self.baseline.spots_of(rows[wires != NONE]), wires[wires != NONE]
+        traits = spots["vantage"], self.baseline.origin[spots["prefix"]]
+        for first, trait in zip((1, 1 + PLACES), traits, strict=True):
+            places = first + (hashed(trait, wires) >> 40) % PLACES
+            # The highest draw stays, or the last prefixes would get every busy wire's probes.
+            held = self.witnesses[wires, places]
+            draws = [hashed(wires, each["prefix"], each["vantage"]) for each in (spots, held)]
+            wins = (held["hop"] == 0) | (draws[0] > draws[1])
+            self.witnesses[wires[wins], places[wins]] = spots[wins]
