@@ -10,18 +10,19 @@ import resource
 import shutil
 import tempfile
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
 import numpy as np
+import pyarrow as pa
 
 from bench.store import client, replica, spawn, timed
 from bench.synthetic import Synthetic
 from hopfleet.coordinator.chores import build_and_copy
 from hopfleet.maps.build import build
-from hopfleet.maps.building.compact import collect
 from hopfleet.net import free_addresses
 from hopfleet.net.authority import make_credentials
 
@@ -45,8 +46,11 @@ def replicas(root: Path) -> Iterator[list[str]]:
 
 async def save_round(root: Path, addresses: list[str], synthetic: Synthetic) -> None:
     """Every batch holds some rows of every table, as a busy shard's do."""
-    store, found = client(root, addresses, "0"), collect(synthetic.batches())
-    tables = {name: table.combine_chunks() for name, table in found.items() if len(table)}
+    store, found = client(root, addresses, "0"), defaultdict(list)
+    for batch in synthetic.batches():
+        for name, table in batch.items():
+            found[name].append(table)
+    tables = {name: pa.concat_tables(parts).combine_chunks() for name, parts in found.items()}
     count = max(len(tables["hops"]) // RESULTS_PER_BATCH, SHARDS)
     await store.save_job(1, synthetic.job(), 1)
 

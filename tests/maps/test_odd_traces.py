@@ -3,14 +3,15 @@
 from dataclasses import replace
 from random import Random
 
+import pyarrow as pa
+import pyarrow.compute as pc
 import pytest
 
 from hopfleet.api.live import live_trace
 from hopfleet.core.findings import Ending
 from hopfleet.core.probes import Outcome
-from hopfleet.maps.building.compact import collect
-from hopfleet.maps.building.own_results import OwnResults
 from hopfleet.maps.explain import detailed_route
+from hopfleet.maps.hops import results_in
 from hopfleet.maps.questions import watched
 from tests.support.maps import Sketch, ip, prefix
 
@@ -42,7 +43,8 @@ def test_any_last_hop_is_one_that_answered(tmp_path, seed):
         assert line.last_hop is None or line.last_hop.address in heard[line.prefix]
         assert detailed_route(map_, "v1", line.prefix).hops
 
-    found = collect(sketch.batches())
-    for pair, results in OwnResults(found["hops"], found["outdated"], sketch.job).traces().items():
+    hops = pa.concat_tables(batch["hops"] for batch in sketch.batches() if "hops" in batch)
+    for n in range(PAIRS):
+        results = results_in(hops.filter((pc.field("vantage") == 1) & (pc.field("prefix") == n)))
         answer = live_trace("v1", results[0].target, results)
-        assert answer.last_hop in heard[prefix(pair >> 32)] | {None}
+        assert answer.last_hop in heard[prefix(n)] | {None}

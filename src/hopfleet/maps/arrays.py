@@ -22,13 +22,17 @@ _DRAWN = 64  # keys for each such piece, to cut them into even ranges
 T = TypeVar("T")
 
 
-def in_threads(work: Callable[..., T], *arguments: Iterable[Any]) -> Iterator[T]:
-    """`map`, on all cores. It runs only a little ahead of its reader, so results do not pile up."""
-    with ThreadPoolExecutor(pa.cpu_count()) as pool:
+def in_threads(
+    work: Callable[..., T], *arguments: Iterable[Any], threads: int | None = None
+) -> Iterator[T]:
+    """`map`, on all cores. It runs only a little ahead of its reader, so results do not pile up.
+    With `threads`, no more than so many wait or run."""
+    ahead = min(2 * pa.cpu_count(), threads or 2 * pa.cpu_count())
+    with ThreadPoolExecutor(min(pa.cpu_count(), ahead)) as pool:
         begun = deque[Future[T]]()
         for each in zip(*arguments, strict=True):
             begun.append(pool.submit(work, *each))
-            if len(begun) > 2 * pa.cpu_count():
+            if len(begun) > ahead:
                 yield begun.popleft().result()
         while begun:
             yield begun.popleft().result()

@@ -4,7 +4,7 @@ import numpy as np
 
 from hopfleet.maps import index as ix
 from hopfleet.maps.arcs import rows_under
-from hopfleet.maps.arrays import NONE, Array, distinct, octets
+from hopfleet.maps.arrays import NONE, Array, octets
 from hopfleet.maps.labels import is_traced
 from hopfleet.topology.ends import Basis
 
@@ -19,8 +19,12 @@ def graded(index: ix.Index) -> ix.Bases:
     prefixes, replies, saved = index.prefixes, index.replies, index.bases
     router = np.append(index.addresses.router, np.int32(NONE))
     last = np.where(is_traced(prefixes.ending), router[prefixes.last_hop], NONE)
-    heard = np.flatnonzero(router[replies.address] == last[ix.high(replies.key)])
-    views = distinct(ix.pair_key(router[replies.address[heard]], replies.vantage(heard)))
+
+    def at_last_hops(some: ix.Replies) -> Array:
+        heard = np.flatnonzero(router[some.address] == last[ix.high(some.key)])
+        return ix.pair_key(router[some.address[heard]], some.vantage(heard))
+
+    views = replies.keys_of(at_last_hops)
     is_agreed = np.bincount(ix.high(views), minlength=len(router))[last] > 1
 
     basis = np.where((saved.basis == Basis.SINGLE) & is_agreed, Basis.AGREED, saved.basis)

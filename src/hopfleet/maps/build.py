@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterable
 from concurrent.futures import Executor, ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
+from tempfile import TemporaryFile
 
 import numpy as np
 import pyarrow as pa
@@ -16,18 +17,11 @@ from hopfleet.maps.arrays import NONE, Array, gather, strings
 from hopfleet.maps.bases import graded
 from hopfleet.maps.building import compact, spines
 from hopfleet.maps.building.branching.learning import with_branches
-from hopfleet.maps.building.common_sources import corroborate
+from hopfleet.maps.building.common_sources import CommonSources
 from hopfleet.maps.building.compact import AddressBook
 from hopfleet.maps.building.delays import find_delays
 from hopfleet.maps.building.estimate import estimate
-from hopfleet.maps.building.hops import (
-    Tally,
-    add_up,
-    find_witnesses,
-    recognise_hosts,
-    restore_quotes,
-    write_hops,
-)
+from hopfleet.maps.building.hops import Tally, find_witnesses, write_hops
 from hopfleet.maps.building.links import judge
 from hopfleet.maps.building.merges import find_merges
 from hopfleet.maps.building.omissions import (
@@ -38,8 +32,9 @@ from hopfleet.maps.building.omissions import (
 )
 from hopfleet.maps.building.own_results import OwnResults
 from hopfleet.maps.building.owners import find_owners
-from hopfleet.maps.building.selection import Selection, select
+from hopfleet.maps.building.selection import Selection
 from hopfleet.maps.building.shortfalls import withdraw_short_ends
+from hopfleet.maps.building.spill import Spill
 from hopfleet.maps.building.targets import withdraw_proxied_arrivals, withdraw_replies_past_targets
 from hopfleet.maps.building.watching import with_traces
 from hopfleet.maps.checksums import write_checksums
@@ -51,8 +46,7 @@ from hopfleet.maps.origins import Announcements
 from hopfleet.maps.spelling import prefix_column
 from hopfleet.topology.ends import Basis
 
-# Arrow and numpy release the GIL. A thread holds about 200 MB while it writes a part of the hops.
-MAX_THREADS = 16
+MAX_THREADS = 16  # Arrow and numpy release the GIL
 STEPS_ASIDE = 4  # that run beside the main thread's, and may wait for the pool
 # Large tables that are read only through `AddressBook.columns`, in steps that use a single core.
 NUMBERED_AHEAD = "heads", "joins", "onward", "approaches", "crossings", "links", "identities"
@@ -79,18 +73,21 @@ def build(
     threads = min(MAX_THREADS, pa.cpu_count())
     with ThreadPoolExecutor(threads) as pool, ThreadPoolExecutor(STEPS_ASIDE) as aside:
         labelling = aside.submit(_labels, job)
-        found = compact.collect(batches)
-        numbering = aside.submit(AddressBook, dict(found), job, pool)
-        found["hops"] = recognise_hosts(found["hops"], found["expiring"])
-        found["hops"] = restore_quotes(found["hops"], found["lowering"])
-        found["aliases"] = corroborate(found["aliases"], found["hops"])
-        own = OwnResults(found["hops"], found["outdated"], job)
-        selection = select(found.pop("hops"), job, pool)
-        book, labels = numbering.result(), labelling.result()
-        bare, identity, tally = _index(job, found, selection, book, labels, out_dir, pool, aside)
-        del selection
-        bare = replace(bare, refusals=own.refusals(book))
-        bare = withdraw_replies_past_targets(bare, own.past_targets(book))
+        with TemporaryFile(dir=out_dir) as file:
+            collection = compact.Collection()
+            selection = Selection(collection.results(batches), job, Spill(file))
+            found, labels = collection.take(), labelling.result()
+            book = AddressBook(found, selection.responders, job, pool)
+            numbered = aside.map(book.columns, [found.pop(name) for name in NUMBERED_AHEAD])
+            own, sources = OwnResults(found["outdated"], job, book), CommonSources(found["aliases"])
+            sources.hear(selection.read(selection.others))
+            tally = write_hops(out_dir, selection, book, labels, found, [own.hear, sources.hear])
+        found["aliases"] = sources.corroborated()
+        del selection, sources
+        found.update(zip(NUMBERED_AHEAD, map(pa.table, numbered), strict=True))
+        bare, identity = _index(job, found, tally, book, pool, aside)
+        bare = replace(bare, refusals=own.refusals())
+        bare = withdraw_replies_past_targets(bare, own.past_targets())
         bare, shortfalls = withdraw_short_ends(spines.with_turn_offs(bare))
         if cancelled:
             withdraw_lifted_blocks(bare.prefixes, job)
@@ -158,27 +155,16 @@ def _labels(job: Job) -> Labels:
 
 
 def _index(
-    job: Job,
-    found: Findings,
-    selection: Selection,
-    book: AddressBook,
-    labels: Labels,
-    out_dir: Path,
-    pool: Executor,
-    aside: Executor,
-) -> tuple[ix.Index, Array, Tally]:
+    job: Job, found: Findings, tally: Tally, book: AddressBook, pool: Executor, aside: Executor
+) -> tuple[ix.Index, Array]:
     """The index without its branches, and each address's identity in the budget."""
-    written = write_hops(out_dir, selection, book, labels, found["outdated"], pool)
     siblings = aside.submit(compact.siblings, found["siblings"], book)
-    numbered = aside.map(book.columns, [found[name] for name in NUMBERED_AHEAD])
     aliases = compact.aliases(found["aliases"], found["links"], book)
     router, inventory = compact.routers(job.inventory, aliases, book)
     prefixes, bases = compact.prefixes(job, found, book)
     stand_ins = spines.stand_ins(found["stand_ins"], book)
-    found = found | dict(zip(NUMBERED_AHEAD, map(pa.table, numbered), strict=True))
     identity = compact.identities(found["identities"], book)
     hosts = compact.identities(found["hosts"], book)
-    tally = add_up(selection, written, book, pool)
     vouching = pool.submit(withdraw_unheard_ends, prefixes, tally.replies)
     links = judge(tally.sightings, tally.habits, found, book, router)
     merges = pool.submit(find_merges, links, tally.replies)
@@ -189,7 +175,7 @@ def _index(
     passages = compact.passages(found["passages"], links, book)
     approaches = begun.result().approaches
     spines.mend_first_hops(approaches, tally.replies, links)
-    find_witnesses(tally.replies, approaches, pool)
+    find_witnesses(tally.replies, approaches)
     vouching.result()
     seen = tally.seen.copy()
     seen[links.near] = seen[links.far] = True
@@ -213,7 +199,7 @@ def _index(
         stand_ins=stand_ins,
         identities=ix.Identities(identity, hosts) if len(found["hosts"]) else ix.Identities(),
     )
-    return index, identity, tally
+    return index, identity
 
 
 def _write_tables(

@@ -3,8 +3,10 @@
 Addresses are named by their row in `Addresses`, prefixes and vantages by their position in the job.
 """
 
+from collections.abc import Callable
 from concurrent.futures import Executor
 from dataclasses import MISSING, dataclass, field, fields
+from functools import partial
 from pathlib import Path
 from typing import Any, get_type_hints
 
@@ -15,7 +17,7 @@ import pyarrow as pa
 from hopfleet.core.findings import Ending
 from hopfleet.core.job import Job, Origins, Prefix, Router, Settings, Vantage
 from hopfleet.core.probes import Outcome
-from hopfleet.maps.arrays import NONE, Array, distinct, find, to_arrow, to_numpy
+from hopfleet.maps.arrays import NONE, Array, distinct, find, in_threads, to_arrow, to_numpy
 from hopfleet.maps.checksums import CheckedColumn, MapFiles, MappedFile
 
 INDEX = "index"
@@ -23,7 +25,7 @@ FLEET = "fleet.msgpack"
 
 NO_ENDING = 255
 DELAY_WITHIN_MS, DELAY_WITHIN = 2.0, 0.1  # a link's delay must be known to one of these
-_REPLIES_PER_TASK = 1 << 21
+REPLIES_PER_TASK = 1 << 20
 _METADATA_BYTES = 4096  # at most, at either end of a table's file; a column takes about 100
 
 # Why a link is kept out of links.parquet, by its value in `Links.doubt`.
@@ -203,15 +205,57 @@ class Replies:
     def outcome(self, rows: Array) -> Array:
         return self.key[rows] & 0xFF
 
-    def views(self, pool: Executor) -> Array:
+    def take(self, rows: Array | slice) -> "Replies":
+        return Replies(*(column[rows] for column in vars(self).values()))
+
+    def where(self, test: Callable[["Replies"], Array]) -> Array:
+        """The rows that pass. Threads test a few at a time, since all would take gigabytes."""
+
+        def among(rows: slice) -> Array:
+            return np.flatnonzero(test(self.take(rows))) + int(rows.start)
+
+        return np.concatenate(list(in_threads(among, self.ranges())))
+
+    def sent_by(self, addresses: Array) -> Array:
+        """Their rows."""
+        is_wanted = np.append(np.bincount(addresses) > 0, False)
+        return self.where(lambda some: is_wanted.take(some.address, mode="clip"))
+
+    def keys_of(self, keys: Callable[["Replies"], Array]) -> Array:
+        """Those that a function gives for any few of the rows, in order and each once."""
+        found = in_threads(lambda rows: distinct(keys(self.take(rows))), self.ranges())
+        return distinct(np.concatenate(list(found)))
+
+    def ranges(self) -> list[slice]:
+        """Of rows for one thread each. They part no prefix's."""
+        key = self.key
+        cuts = distinct(key.searchsorted(key[REPLIES_PER_TASK::REPLIES_PER_TASK] >> 32 << 32))
+        return list(map(slice, [0, *cuts], [*cuts, len(key)]))
+
+    def drop(self, rows: Array) -> "Replies":
+        """The others, moved up in place of these sorted rows. It spoils the original."""
+        if not len(rows):
+            return self
+        is_kept = np.ones(len(self.key), bool)
+        is_kept[rows], count = False, 0
+        for some in self.ranges():
+            count = self.put(count, self.take(some).take(is_kept[some]))
+        return self.take(slice(count))
+
+    def put(self, start: int, others: "Replies") -> int:
+        """Returns the row after them."""
+        for name, values in vars(others).items():
+            getattr(self, name)[start : start + len(values)] = values
+        return start + len(others.key)
+
+    def counts(self, addresses: int) -> Array:
+        """By address."""
+        parts = (self.address[rows] for rows in self.ranges())
+        return np.asarray(sum(in_threads(partial(np.bincount, minlength=addresses), parts)))
+
+    def views(self) -> Array:
         """The sorted keys (address, vantage that it answered)."""
-
-        def among(start: int) -> Array:
-            rows = slice(start, start + _REPLIES_PER_TASK)
-            return distinct(pair_key(self.address[rows], vantage_of(self.key[rows])))
-
-        starts = range(0, len(self.key) or 1, _REPLIES_PER_TASK)
-        return distinct(np.concatenate(list(pool.map(among, starts))))
+        return self.keys_of(lambda some: pair_key(some.address, vantage_of(some.key)))
 
 
 @dataclass(frozen=True)

@@ -46,6 +46,13 @@ class Habits(NamedTuple):
     before_target: Array  # the next hop answered as the probe's target
     after_target: Array  # or the hop before did
 
+    def count(self, more: "Habits") -> None:
+        """Add some to these, which are totals by address."""
+        for name, total, addresses in zip(self._fields, self, more, strict=True):
+            if name != "wavering_from":
+                np.add.at(total, addresses, 1)
+        np.bitwise_or.at(self.wavering_from.view(np.uint64), more.wavering, more.wavering_from)
+
 
 def link_key(near: Array, far: Array, gap: Array) -> Array:
     key: Array = (near.astype(np.int64) << 28 | far) << 7 | gap

@@ -13,25 +13,36 @@ from hopfleet.topology.rules import way_back
 _WAYS_BACK = np.array([way_back(left) for left in range(256)], np.uint8)
 
 
-def corroborate(aliases: pa.Table, hops: pa.Table) -> pa.Table:
-    """Without the common sources whose refusal came from nearer than any reply of the
-    address itself to that vantage."""
-    is_common = to_numpy(aliases["signals"]) & Signals.COMMON_SOURCE.value != 0
-    hops = hops.select(
-        ["purpose", "outcome", "code", "vantage", "target", "responder", "reply_hop_limit"]
-    )
-    is_refusal = (pc.field("outcome") == Outcome.UNREACHABLE.value) & (
-        pc.field("code") == PORT_UNREACHABLE
-    )
-    refusals = hops.filter(is_refusal & (pc.field("purpose") == Purpose.ALIAS.value))
-    own = hops.filter(pc.is_in(hops["responder"], aliases["address"].filter(is_common).unique()))
-    met = _distances(refusals, "target", "max").join(
-        _distances(own, "responder", "min"), ["address", "vantage"], join_type="inner"
-    )
-    met = met.filter(pc.field("routers_max") >= pc.field("routers_min"))
-    stands = ~is_common | to_numpy(pc.is_in(aliases["address"], met["address"].unique()))
-    alias = pc.if_else(stands, aliases["alias"], None)
-    return aliases.set_column(aliases.schema.get_field_index("alias"), "alias", alias)
+class CommonSources:
+    def __init__(self, aliases: pa.Table) -> None:
+        self._aliases = aliases
+        self._is_common = to_numpy(aliases["signals"]) & Signals.COMMON_SOURCE.value != 0
+        self._addresses = aliases["address"].filter(self._is_common).unique()
+        self._refusals: list[pa.Table] = []
+        self._own: list[pa.Table] = []
+
+    def hear(self, hops: pa.Table) -> None:
+        """Some of the round's results, in any thread."""
+        hops = hops.select(
+            ["purpose", "outcome", "code", "vantage", "target", "responder", "reply_hop_limit"]
+        )
+        purpose, outcome, code = map(to_numpy, hops.columns[:3])
+        is_refusal = (outcome == Outcome.UNREACHABLE) & (code == PORT_UNREACHABLE)
+        refusals = hops.filter(is_refusal & (purpose == Purpose.ALIAS))
+        self._refusals.append(_distances(refusals, "target", "max"))
+        own = hops.filter(pc.is_in(hops["responder"], self._addresses))
+        self._own.append(_distances(own, "responder", "min"))
+
+    def corroborated(self) -> pa.Table:
+        """The aliases without the common sources whose refusal came from nearer than any reply of
+        the address itself to that vantage."""
+        own, refusals = pa.concat_tables(self._own), pa.concat_tables(self._refusals)
+        met = own.join(refusals, ["address", "vantage"], join_type="inner")
+        met = met.filter(pc.field("routers_max") >= pc.field("routers_min"))
+        aliases = self._aliases
+        stands = ~self._is_common | to_numpy(pc.is_in(aliases["address"], met["address"].unique()))
+        alias = pc.if_else(stands, aliases["alias"], None)
+        return aliases.set_column(aliases.schema.get_field_index("alias"), "alias", alias)
 
 
 def _distances(replies: pa.Table, address: str, extreme: str) -> pa.Table:
@@ -39,4 +50,6 @@ def _distances(replies: pa.Table, address: str, extreme: str) -> pa.Table:
     table = pa.table(
         {"address": replies[address], "vantage": replies["vantage"], "routers": routers}
     )
-    return table.group_by(["address", "vantage"]).aggregate([("routers", extreme)])
+    return table.group_by(["address", "vantage"], use_threads=False).aggregate(
+        [("routers", extreme)]
+    )

@@ -42,28 +42,46 @@ ROWS_AT_ONCE = 4_000_000  # of a column of addresses, for one thread
 MOST_UNLISTED = 4  # addresses that alias probes may add to a listed router, or half of its own
 
 
-def collect(batches: Iterable[Findings]) -> Findings:
-    """Every table of SCHEMAS, with its rows in the order of the batches."""
-    joined = {name: [schema.empty_table()] for name, schema in SCHEMAS.items()}
-    loose: dict[str, list[pa.Table]] = {name: [] for name in SCHEMAS}
-    for batch in _that_count(batches):
-        for name in batch.keys() & SCHEMAS:  # earlier releases saved further notes
-            loose[name].append(batch[name])
-            if len(loose[name]) == MAX_LOOSE_BATCHES:
-                whole = pa.concat_tables(loose[name])
-                joined[name].append(whole.combine_chunks() if len(whole) < LARGE_ROWS else whole)
-                loose[name].clear()
-    return {name: pa.concat_tables(joined[name] + loose[name]) for name in SCHEMAS}
+class Collection:
+    """Keeps a round's conclusions, while its results pass through."""
+
+    def __init__(self) -> None:
+        self._joined = {name: [schema.empty_table()] for name, schema in SCHEMAS.items()}
+        self._loose: dict[str, list[pa.Table]] = {name: [] for name in SCHEMAS if name != "hops"}
+
+    def results(self, batches: Iterable[Findings]) -> Iterator[pa.Table]:
+        for batch in _that_count(batches):
+            for name in batch.keys() & self._loose:  # earlier releases saved further notes
+                (loose := self._loose[name]).append(batch[name])
+                if len(loose) == MAX_LOOSE_BATCHES:
+                    whole = pa.concat_tables(loose)
+                    is_small = len(whole) < LARGE_ROWS
+                    self._joined[name].append(whole.combine_chunks() if is_small else whole)
+                    loose.clear()
+            if "hops" in batch:
+                yield batch["hops"]
+
+    def take(self) -> Findings:
+        """Every other table of SCHEMAS, with its rows in the order of the batches."""
+        return {
+            name: pa.concat_tables(self._joined.pop(name) + self._loose.pop(name))
+            for name in list(self._loose)
+        }
 
 
 def _that_count(batches: Iterable[Findings]) -> Iterator[Findings]:
     """An earlier release's verdicts and results stand only in a round that has not been traced
-    again. Its batches go first, as it may have divided the targets otherwise."""
-    ordered = deque(sorted(batches, key=lambda batch: "kept" not in batch))
-    is_traced_again = any(batch.get("afresh") for batch in ordered)
-    while ordered:
-        batch = ordered.popleft()
-        yield _superseded(batch) if is_traced_again and "kept" in batch else batch
+    again. Its conclusions go first, as it may have divided the targets otherwise."""
+    inherited, own = deque[Findings](), deque[Findings]()
+    for batch in map(dict, batches):
+        (inherited if "kept" in batch else own).append(batch)
+        if "hops" in batch and "kept" not in batch:
+            yield {"hops": batch.pop("hops")}
+    is_traced_again = any(batch.get("afresh") for batch in inherited + own)
+    while inherited:
+        yield _superseded(inherited.popleft()) if is_traced_again else inherited.popleft()
+    while own:
+        yield own.popleft()
 
 
 def _superseded(batch: Findings) -> Findings:
@@ -82,8 +100,10 @@ def _listed(inventory: tuple[Router, ...]) -> pa.Array:
 class AddressBook:
     """Numbers the round's addresses in sorted order. Probes' targets are left out."""
 
-    def __init__(self, found: Findings, job: Job, pool: Executor) -> None:
-        columns = [
+    def __init__(
+        self, found: Findings, responders: pa.ChunkedArray, job: Job, pool: Executor
+    ) -> None:
+        columns = [responders] + [
             table[field.name]
             for table in found.values()
             for field in table.schema

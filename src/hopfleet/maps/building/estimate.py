@@ -124,19 +124,18 @@ def _path_accuracy(whole: Interval, claims: Claims, is_whole: Array) -> Interval
 
 
 def _link_coverage(
-    index: ix.Index, met: Array, sample: Answers, pair: Array, reached: float
+    index: ix.Index, flows: Array, sample: Answers, pair: Array, reached: float
 ) -> Interval | None:
     """Random traces miss the same rare links as the map, so they cannot bound it alone. The low
     end is the lower of theirs and of the one that the map's own lucky finds suggest.
 
-    `met` has an address for each flow that met it, and `reached` is the share of the pairs that
+    `flows` counts those that met each address, and `reached` is the share of the pairs that
     no outage kept the round from.
     """
     links = index.links
     held = (links.gap == 0) & (links.doubt <= ix.PER_PACKET)
     if not (size := len(distinct(links.far[held]))):  # most interfaces end one link
         return None
-    flows = np.bincount(met, minlength=len(index.addresses.address))
     lucky = np.count_nonzero((flows > 0) & (flows <= FEW_FLOWS))
     unfound = MOST_UNFOUND_PER_LUCKY * (lucky + Z_95 * math.sqrt(lucky) + Z_95**2)
     # The planner follows most lucky finds up. What it never met leaves no sign but at its fork.

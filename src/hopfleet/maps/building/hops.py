@@ -1,6 +1,6 @@
 """The round's results: each one once in hops.parquet, and the routers' replies in the index."""
 
-from concurrent.futures import Executor, Future
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -9,9 +9,8 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from hopfleet.core.findings import NO_PREFIX, Purpose
+from hopfleet.core.findings import NO_PREFIX, Findings, Purpose
 from hopfleet.core.probes import PORT_UNREACHABLE, Method, Outcome
-from hopfleet.maps import arrays
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import (
     GOLDEN,
@@ -19,13 +18,14 @@ from hopfleet.maps.arrays import (
     Array,
     distinct,
     find,
+    in_threads,
     run_starts,
     search,
     spans,
     to_numpy,
 )
 from hopfleet.maps.building.compact import AddressBook
-from hopfleet.maps.building.selection import ROWS_PER_PART, Selection
+from hopfleet.maps.building.selection import Selection
 from hopfleet.maps.hops import HOPS, flow_hashes, flow_keys, outdated_ids
 from hopfleet.maps.labels import Labels, words
 from hopfleet.maps.sightings import AS_TARGET, NO_HOP, Answers, Habits, Sightings, merge, sight
@@ -36,6 +36,8 @@ from hopfleet.topology import rules
 LEAST_MISSES, LEAST_MISSED_SHARE = 2, 0.1
 LOSSY_SHARE = 2e-4  # of probes, that went unanswered where their own flow was answered
 FAR_BEYOND = 8  # hops; no two flows of one pair are taken to differ so much in length
+
+PARTS_AT_ONCE = 20  # each takes about 200 MB while it is written
 
 _ERRORS = (Outcome.TIME_EXCEEDED, Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG)
 
@@ -53,7 +55,7 @@ class Tally:
     dead_ends: ix.DeadEnds
     arrivals: ix.Arrivals
     sightings: Sightings
-    habits: Habits
+    habits: Habits  # by address: how often; of `wavering_from`, the union
     sample: pa.Table  # the results of purpose SAMPLE
 
 
@@ -70,9 +72,10 @@ class _Part:
     arrivals: Array
     sightings: Sightings
     habits: Habits
+    sample: pa.Table
 
 
-def restore_quotes(hops: pa.Table, lowering: pa.Table) -> pa.Table:
+def _restore_quotes(hops: pa.Table, lowering: pa.Table) -> pa.Table:
     """The results with each quoted hop limit as it reached the router."""
     for code in lowering["code"].unique():
         addresses = lowering.filter(pc.equal(lowering["code"], code))["address"]
@@ -86,7 +89,7 @@ def restore_quotes(hops: pa.Table, lowering: pa.Table) -> pa.Table:
     return hops
 
 
-def recognise_hosts(hops: pa.Table, expiring: pa.Table) -> pa.Table:
+def _recognise_hosts(hops: pa.Table, expiring: pa.Table) -> pa.Table:
     """The results with a host's own Time Exceeded as a sign that it was reached."""
     if not len(expiring):
         return hops
@@ -102,71 +105,78 @@ def write_hops(
     selection: Selection,
     book: AddressBook,
     labels: Labels,
-    outdated: pa.Table,
-    pool: Executor,
-) -> list[Future[_Part]]:
+    found: Findings,
+    listeners: Sequence[Callable[[pa.Table], None]],
+) -> Tally:
+    """The `listeners` get the results of each part too."""
     folder = map_dir / HOPS
     folder.mkdir(exist_ok=True)
-    since = outdated_ids(outdated, len(labels.prefixes))
-    return [
-        pool.submit(_write_part, folder / f"part-{n:05}.parquet", part, book, labels, since)
-        for n, part in enumerate(selection.parts)
-    ]
+    since = outdated_ids(found["outdated"], len(labels.prefixes))
+
+    def write(n: int) -> _Part:
+        hops = _recognise_hosts(selection.read(selection.parts[n]), found["expiring"])
+        hops = _restore_quotes(hops, found["lowering"])
+        for hear in listeners:
+            hear(hops)
+        return _write_part(folder / f"part-{n:05}.parquet", hops, book, labels, since)
+
+    parts = in_threads(write, range(len(selection.parts)), threads=PARTS_AT_ONCE)
+    return _add_up(selection, parts, book)
 
 
-def add_up(
-    selection: Selection, written: list[Future[_Part]], book: AddressBook, pool: Executor
-) -> Tally:
+def _add_up(selection: Selection, parts: Iterable[_Part], book: AddressBook) -> Tally:
     seen, asked, hosts = np.zeros((3, len(book)), bool)
     errors = np.bincount(book.ids(selection.late), minlength=len(book))
-    replies, expired, misses, dead_ends, sightings, habits = [], [], [], [], [], []
-    arrivals = []
-    while written:
-        part = written.pop(0).result()
+    habits = Habits(*np.zeros((len(Habits._fields), len(book)), np.int64))
+    # Only the rows that get filled take memory.
+    types = np.int64, np.int32, np.float32, np.uint32, np.uint32
+    replies, count = ix.Replies(*(np.empty(selection.answers.sum(), each) for each in types)), 0
+    expired, misses, dead_ends, sightings, arrivals, sample = [], [], [], [], [], []
+    for part in parts:
         seen[part.routers] = asked[part.asked] = hosts[part.hosts] = True
-        errors += np.bincount(part.errors, minlength=len(book))
+        np.add.at(errors, part.errors, 1)
+        habits.count(part.habits)
         sightings.append(part.sightings)
-        habits.append(part.habits)
-        replies.append(vars(part.replies).values())
-        expired.append(part.expired)
+        expired.append(count + np.flatnonzero(part.expired))
+        count = replies.put(count, part.replies)
         misses.append(part.misses)
         dead_ends.append(part.dead_ends)
         arrivals.append(part.arrivals)
-    all_habits = Habits(*(arrays.joined(each, pool) for each in zip(*habits, strict=True)))
-    joined = ix.Replies(*(arrays.joined(each, pool) for each in zip(*replies, strict=True)))
+        sample.append(part.sample)
+    replies = replies.take(slice(count))
     missed = np.concatenate(misses)
     # Whoever answers in place of a router that forwards expired packets is not at that hop.
-    early = np.flatnonzero(np.concatenate(expired))
-    if len(early := early[np.isin(joined.address[early], all_habits.quoting)]):
-        skipped = joined.key[early] & ~0xFF | Outcome.UNANSWERED
+    early = np.concatenate(expired)
+    if len(early := early[habits.quoting[replies.address[early]] > 0]):
+        skipped = replies.key[early] & ~0xFF | Outcome.UNANSWERED
         skipped = skipped[find(np.sort(missed), skipped) == NONE]
         instead = skipped & ~0xFF | Outcome.TIME_EXCEEDED
         missed = distinct(np.concatenate([missed, skipped, instead]))
-        joined = ix.Replies(*(np.delete(column, early) for column in vars(joined).values()))
+        replies = replies.drop(early)
     return Tally(
         probes=selection.probes,
         answers=selection.answers,
         seen=seen | asked & ~hosts,
         errors=errors.astype(np.uint32),
-        replies=joined,
+        replies=replies,
         misses=ix.Misses(missed),
         dead_ends=ix.DeadEnds(np.concatenate(dead_ends)),
         arrivals=ix.Arrivals(distinct(np.concatenate(arrivals))),
         sightings=merge(sightings),
-        habits=all_habits,
-        sample=selection.sample,
+        habits=habits,
+        sample=pa.concat_tables(sample).combine_chunks(),
     )
 
 
-def find_witnesses(replies: ix.Replies, approaches: ix.Approaches, pool: Executor) -> None:
+def find_witnesses(replies: ix.Replies, approaches: ix.Approaches) -> None:
     """Fill in `approaches.witness`."""
 
-    def bear_out(start: int) -> tuple[Array, Array]:
-        key, address = (c[start : start + ROWS_PER_PART] for c in (replies.key, replies.address))
+    def bear_out(some: slice) -> tuple[Array, Array]:
+        key, address = replies.key[some], replies.address[some]
         rows = find(approaches.key, ix.approach_key(ix.vantage_of(key), ix.hop_of(key), address))
         return rows[rows != NONE], ix.high(key[rows != NONE])
 
-    for rows, prefixes in pool.map(bear_out, range(0, len(replies.key), ROWS_PER_PART)):
+    for rows, prefixes in in_threads(bear_out, replies.ranges()):
         approaches.witness[rows] = prefixes
 
 
@@ -319,4 +329,5 @@ def _write_part(
         arrivals=distinct(ix.pair_key(prefix[arrived], vantage[arrived])),
         sightings=sightings,
         habits=habits,
+        sample=table.filter(purpose == Purpose.SAMPLE),
     )

@@ -22,20 +22,17 @@ from hopfleet.topology.links import Links
 def judge(
     sightings: Sightings, habits: Habits, found: Findings, book: AddressBook, router: Array
 ) -> ix.Links:
-    """Every pair with its doubt."""
+    """Every pair with its doubt. `habits` are totals by address."""
     # An address that names a router and follows itself is in a loop. Any other may be two routers'.
     near, far, _ = link_of(sightings.key)
     sightings = Sightings(*(each[(near != far) | ~book.is_identity[far]] for each in sightings))
     seen, noted, noted_doubt = _with_verdicts(sightings, _standing(found, book), book)
     near, far, gap = link_of(seen.key)
-    wavering, quoting = (
-        np.bincount(a, minlength=len(book)) for a in (habits.wavering, habits.quoting)
-    )
+    wavering, quoting = habits.wavering, habits.quoting
     named = book.is_identity[near] & book.is_identity[far]
     wavers = (wavering[near] > 0) | (wavering[far] > 0)
     # A vantage that has seen an end waver proves nothing there without a suspect's repeats.
-    shaken = np.zeros(len(book), np.uint64)
-    np.bitwise_or.at(shaken, habits.wavering, habits.wavering_from)
+    shaken = habits.wavering_from.view(np.uint64)
     is_shaky = (seen.vantages > 0) & (seen.vantages & ~(shaken[near] | shaken[far]) == 0)
     is_shaky &= gap == 0
     scrambled = seen.scrambled | noted_doubt | is_shaky
@@ -75,12 +72,9 @@ def judge(
     limited = _hide_routers(identity[near], far, gap, identity, sighted, sighted & is_limited)
     # No proof asks a router without an identity again, so its limit would not show.
     before, after = np.zeros((2, len(book)), bool)
-    before[identity[np.append(near[(gap == 0) & ~book.is_identity[far]], habits.before_target)]] = (
-        True
-    )
-    after[identity[np.append(far[(gap == 0) & ~book.is_identity[near]], habits.after_target)]] = (
-        True
-    )
+    before[identity[near[(gap == 0) & ~book.is_identity[far]]]] = True
+    after[identity[far[(gap == 0) & ~book.is_identity[near]]]] = True
+    before[identity[habits.before_target > 0]] = after[identity[habits.after_target > 0]] = True
     limited |= named & (gap == 1) & before[identity[near]] & after[identity[far]]
     limited |= ~named & _hide_routers(identity[near], far, gap, identity, ~expired, ~expired)
     silent = seen.silences >= rules.silences_needed(least_gap[far] < gap)
@@ -117,8 +111,7 @@ def _hide_routers(
 def _limited(habits: Habits, limits: pa.Table, book: AddressBook, identity: Array) -> Array:
     """For each address, whether what may be its router has lost replies to a limit."""
     lost, asked_again = (
-        np.bincount(identity[each], minlength=len(book))
-        for each in (habits.lost, habits.asked_again)
+        np.bincount(identity, each, len(book)) for each in (habits.lost, habits.asked_again)
     )
     limited: Array = rules.is_limited(lost, asked_again)
     learned = limits.filter(limits["rate"].is_valid())

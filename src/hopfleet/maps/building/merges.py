@@ -52,7 +52,7 @@ def _follow(addresses: set[int], table: dict[int, set[int]]) -> set[int]:
 
 def _rivals(replies: ix.Replies, addresses: Array) -> list[set[int]]:
     """Those of these addresses that have taken turns at one hop of a flow, and at no other."""
-    rows = np.flatnonzero(np.isin(replies.address, addresses))
+    rows = replies.sent_by(addresses)
     rows = rows[replies.outcome(rows) == Outcome.TIME_EXCEEDED]
     probe = hashed(replies.key[rows], replies.flow[rows])
     order = probe.argsort()

@@ -21,9 +21,13 @@ USUAL_LOSS = 0.01  # of the trees, in which a healthy vantage's walks may fail o
 
 def withdraw_unheard_ends(prefixes: ix.Prefixes, replies: ix.Replies) -> None:
     """A target is traced only if its last hop answered a probe toward it in this round."""
-    toward = ix.high(replies.key)
+
+    def ended(some: ix.Replies) -> Array:
+        toward = ix.high(some.key)
+        return np.compress(some.address == prefixes.last_hop[toward], toward)
+
     heard = np.zeros(len(prefixes.key), bool)
-    heard[toward[replies.address == prefixes.last_hop[toward]]] = True
+    heard[replies.keys_of(ended)] = True
     unheard = is_traced(prefixes.ending) & (prefixes.last_hop != NONE) & ~heard
     prefixes.ending[unheard], prefixes.last_hop[unheard] = Ending.INCONCLUSIVE, NONE
 

@@ -6,7 +6,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from hopfleet.core.findings import NO_PREFIX, Purpose
+from hopfleet.core.findings import NO_PREFIX, SCHEMAS, Purpose
 from hopfleet.core.job import Job
 from hopfleet.core.probes import Outcome, Result, steady_flow
 from hopfleet.maps import index as ix
@@ -29,8 +29,8 @@ _REFUSAL = ["vantage", "prefix", "purpose", "id", "target", "outcome", "responde
 
 
 class OwnResults:
-    def __init__(self, hops: pa.Table, outdated: pa.Table, job: Job) -> None:
-        """Keeps only the rows that it needs."""
+    def __init__(self, outdated: pa.Table, job: Job, book: AddressBook) -> None:
+        self._book = book
         self._targets, self._since = (
             strings(job.targets.address),
             outdated_ids(outdated, len(job.targets)),
@@ -38,41 +38,49 @@ class OwnResults:
         self.watched = distinct(
             ix.pair_key(*np.array(job.watched, np.int64).reshape(-1, 2).T[::-1])
         )
-        hops = hops.drop_columns("mpls_labels")
+        self._refusals: list[ix.Refusals] = []
+        self._past: list[pa.Table] = []
+        self._traced = [SCHEMAS["hops"].empty_table()]
+
+    def hear(self, hops: pa.Table) -> None:
+        """All results toward a range of prefixes, in any thread."""
         refusals = pa.array([Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG], pa.uint8())
-        self._refused = self._current(
-            hops.select(_REFUSAL).filter(pc.is_in(hops["outcome"], refusals))
-        )
-        self._past = hops.select(["prefix", "responder"]).filter(
-            pc.equal(hops["purpose"], Purpose.LINK.value)
-        )
-        self._traced = hops.schema.empty_table()
-        if job.watched:
+        refused = hops.select(_REFUSAL).filter(pc.is_in(hops["outcome"], refusals))
+        self._refusals.append(self._kinds(self._current(refused)))
+        is_past = pc.equal(hops["purpose"], Purpose.LINK.value)
+        self._past.append(hops.select(["prefix", "responder"]).filter(is_past))
+        if len(self.watched):
             prefixes = pa.array(distinct(ix.high(self.watched)), pa.uint32())
             toward = self._current(hops.filter(pc.is_in(hops["prefix"], prefixes)))
-            self._traced = self._traces(toward.filter(find(self.watched, _pairs(toward)) != NONE))
+            toward = toward.filter(find(self.watched, _pairs(toward)) != NONE)
+            self._traced.append(self._traces(toward))
 
-    def refusals(self, book: AddressBook) -> ix.Refusals:
-        """Frees their rows, so it can be called only once."""
-        rows = self._refused
-        del self._refused
-        key, outcome, code = _pairs(rows), to_numpy(rows["outcome"]), to_numpy(rows["code"])
-        columns = key, _senders(rows, book), outcome, code, self._is_listed(rows)
-        kept = first_rows(hashed(*columns))
-        kept = kept[np.lexsort((to_numpy(rows["id"])[kept], key[kept]))]
-        return ix.Refusals(*(column[kept] for column in columns))
+    def refusals(self) -> ix.Refusals:
+        parts = sorted(self._refusals, key=lambda part: part.key[:1].tolist())
+        return ix.Refusals(
+            *map(np.concatenate, zip(*(vars(k).values() for k in parts), strict=True))
+        )
 
-    def past_targets(self, book: AddressBook) -> Array:
+    def past_targets(self) -> Array:
         """The keys (prefix, address) that were met in a look past its target."""
-        rows = self._past.drop_null()
-        return ix.pair_key(to_numpy(rows["prefix"]), book.ids(rows["responder"]))
+        rows = pa.concat_tables(self._past).drop_null()
+        return ix.pair_key(to_numpy(rows["prefix"]), self._book.ids(rows["responder"]))
 
     def traces(self) -> dict[int, list[Result]]:
         """By (prefix, vantage), in the order of sending."""
-        rows, traces = self._traced.sort_by("id"), defaultdict(list)
+        rows, traces = pa.concat_tables(self._traced).sort_by("id"), defaultdict(list)
         for key, result in zip(_pairs(rows).tolist(), results_in(rows), strict=True):
             traces[key].append(result)
         return traces
+
+    def _kinds(self, rows: pa.Table) -> ix.Refusals:
+        key, outcome, code = _pairs(rows), to_numpy(rows["outcome"]), to_numpy(rows["code"])
+        columns = key, _senders(rows, self._book), outcome, code, self._is_listed(rows)
+        ids = to_numpy(rows["id"])
+        order = ids.argsort(kind="stable")
+        kept = order[first_rows(hashed(*columns)[order])]
+        kept = kept[np.lexsort((ids[kept], key[kept]))]
+        return ix.Refusals(*(column[kept] for column in columns))
 
     def _current(self, hops: pa.Table) -> pa.Table:
         prefix, purpose, outcome = (to_numpy(hops[n]) for n in ("prefix", "purpose", "outcome"))

@@ -7,7 +7,7 @@ import numpy as np
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import Array, first_rows, hashed
-from hopfleet.maps.building.branching.steps import by_pairs, counted
+from hopfleet.maps.building.branching.steps import counted
 
 
 def find_responders(index: ix.Index, pool: Executor) -> ix.Responders:
@@ -19,7 +19,7 @@ def find_responders(index: ix.Index, pool: Executor) -> ix.Responders:
         once = first_rows(hashed(key, replies.vantage(rows), replies.flow[rows]))
         return counted(key[once], np.ones(len(once), np.int32))
 
-    key, flows = map(np.concatenate, zip(*pool.map(among, by_pairs(replies)), strict=True))
+    key, flows = map(np.concatenate, zip(*pool.map(among, replies.ranges()), strict=True))
     totals = np.bincount(ix.low(key), flows)
     anywhere = len(index.prefixes.key) << 32 | np.arange(len(totals))
     return ix.Responders(np.append(key, anywhere), np.append(flows, totals).astype(np.int32))

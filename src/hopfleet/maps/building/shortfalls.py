@@ -62,7 +62,7 @@ def _are_passed(index: ix.Index, ends: Array) -> Array:
     replies, links = index.replies, index.links
     tree, router = index.prefixes.tree, index.addresses.router
     odd = ends[~_are_last_hops(index, ix.low(ends))]
-    met = np.flatnonzero(np.isin(replies.address, ix.low(odd)))
+    met = replies.sent_by(ix.low(odd))
     met = met[replies.outcome(met) == Outcome.TIME_EXCEEDED]
     met = met[np.isin(ix.pair_key(tree[ix.high(replies.key[met])], replies.address[met]), odd)]
     # A member that loops, or lies further on, passes the last hop by any of its addresses.

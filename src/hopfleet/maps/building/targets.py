@@ -32,14 +32,14 @@ def withdraw_replies_past_targets(index: ix.Index, met: Array) -> ix.Index:
     kept = refusals.is_listed | ~is_past
     return replace(
         index,
-        replies=ix.Replies(*(np.delete(column, dropped) for column in vars(replies).values())),
+        replies=replies.drop(dropped),
         refusals=ix.Refusals(*(column[kept] for column in vars(refusals).values())),
     )
 
 
 def _replies_of(replies: ix.Replies, tree: Array, keys: Array) -> Array:
     """The rows of some sorted keys (tree, address)."""
-    met = np.flatnonzero(np.isin(replies.address, ix.low(keys)))
+    met = replies.sent_by(ix.low(keys))
     own = ix.pair_key(tree[ix.high(replies.key[met])], replies.address[met])
     rows: Array = met[find(keys, own) != NONE]
     return rows

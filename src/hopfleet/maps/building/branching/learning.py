@@ -25,8 +25,9 @@ def _current(index: ix.Index) -> ix.Links:
     """Without the links into an address that answered only before a route change, and
     those of an address that stands for two hops."""
     replies, count = index.replies, len(index.addresses.router)
-    old = np.bincount(replies.address[replies.key & 0xFF == Outcome.LATE], minlength=count)
-    is_gone = (old > 0) & (old == np.bincount(replies.address, minlength=count))
+    old = replies.address[replies.where(lambda some: some.key & 0xFF == Outcome.LATE)]
+    old = np.bincount(old, minlength=count)
+    is_gone = (old > 0) & (old == replies.counts(count))
     is_twofold = np.isin(np.arange(count), index.stand_ins.shown)
     near, far = index.links.near, index.links.far
     return index.links.take(~(is_gone[far] | is_twofold[near] | is_twofold[far]))
@@ -35,7 +36,7 @@ def _current(index: ix.Index) -> ix.Links:
 def with_branches(index: ix.Index, identity: Array, pool: Executor) -> ix.Index:
     """`identity` is equal for the addresses that the budget took for one router."""
     ends = last_hops(index)
-    views = index.replies.views(pool)
+    views = index.replies.views()
     node = find_nodes(index, identity, ends, views)
     arcs, bundles = find_arcs(_current(index), node)
     faces, has_faces = find_faces(node, index.links, views)

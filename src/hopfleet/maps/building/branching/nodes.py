@@ -86,7 +86,7 @@ def _is_outweighed(index: ix.Index, node: Array, near: Array, far: Array) -> Arr
     ways = distinct(ix.pair_key(far, node[near]))
     ways = ways[np.bincount(ix.high(ways))[ix.high(ways)] == 1]
     address = ix.high(ways)
-    flows = np.bincount(index.replies.address, minlength=len(node))[address]
+    flows = index.replies.counts(len(node))[address]
     arc = np.unique(ix.pair_key(ix.low(ways), node[address]), return_inverse=True)[1]
     most = np.zeros(len(arc), int)
     np.maximum.at(most, arc, flows)
@@ -170,7 +170,7 @@ def _faces(index: ix.Index, router: Array, identity: Array, views: Array) -> tup
     viewers = np.bincount(ix.high(views), minlength=len(router))
     fleet = ix.low(views).max(initial=0) + 1
     # Few vantages will do where each has sent many flows.
-    is_busy = np.bincount(index.replies.address, minlength=len(router)) >= LEAST_REPLIES * viewers
+    is_busy = index.replies.counts(len(router)) >= LEAST_REPLIES * viewers
     is_busy &= viewers > 0
     is_end = np.bincount(near, minlength=len(router)) == 0  # and so has no way out to share
     # A doubted link may pass over a router, so it counts only where no proven one leads.
@@ -239,10 +239,13 @@ def _behind_one_router(keys: Array, way_in: Array, identity: Array) -> tuple[Arr
 
 def heard_for(index: ix.Index, chosen: Array) -> Array:
     """The sorted keys (tree, address that answered toward it), for the chosen addresses."""
-    replies = index.replies
-    rows = np.flatnonzero(chosen[replies.address])
-    trees = index.prefixes.tree[ix.high(replies.key[rows])]
-    return distinct(ix.pair_key(trees, replies.address[rows])[trees != NONE])
+
+    def among(some: ix.Replies) -> Array:
+        rows = np.flatnonzero(chosen[some.address])
+        trees = index.prefixes.tree[ix.high(some.key[rows])]
+        return np.compress(trees != NONE, ix.pair_key(trees, some.address[rows]))
+
+    return index.replies.keys_of(among)
 
 
 def _in_common(keys: Array, a: Array, b: Array) -> Array:

@@ -12,7 +12,6 @@ from hopfleet.maps.arcs import arcs_between, gap_of, near_of, rows_at, rows_unde
 from hopfleet.maps.arrays import NONE, Array, distinct, find, hashed, in_order, joined, run_starts
 from hopfleet.maps.building.branching.nodes import heard_for
 
-REPLIES_PER_TASK = 1 << 20
 STEPS_PER_TASK = 1 << 18
 
 
@@ -41,16 +40,9 @@ def with_twin_ends(index: ix.Index, ends: Array) -> Array:
     return distinct(np.append(ends, twins[find(heard, twins) != NONE]))
 
 
-def by_pairs(replies: ix.Replies) -> list[slice]:
-    """Ranges of rows for one thread each, which part no pair's."""
-    key = replies.key
-    cuts = [*distinct(key.searchsorted(key[::REPLIES_PER_TASK] >> 16 << 16)), len(key)]
-    return list(map(slice, [0, *cuts], cuts))
-
-
 def find_taken(index: ix.Index, pool: Executor) -> ix.Taken:
     named = _named_links(index)
-    slices, circling = by_pairs(index.replies), find_circling(index)
+    slices, circling = index.replies.ranges(), find_circling(index)
     parts = [
         part
         for trees in _servings(index.prefixes.tree)
