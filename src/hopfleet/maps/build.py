@@ -79,7 +79,7 @@ def build(
             found, labels = collection.take(), labelling.result()
             book = AddressBook(found, selection.responders, job, pool)
             numbered = aside.map(book.columns, [found.pop(name) for name in NUMBERED_AHEAD])
-            own, sources = OwnResults(found["outdated"], job, book), CommonSources(found["aliases"])
+            own, sources = OwnResults(found, job, book), CommonSources(found["aliases"])
             sources.hear(selection.read(selection.others))
             tally = write_hops(out_dir, selection, book, labels, found, [own.hear, sources.hear])
         found["aliases"] = sources.corroborated()

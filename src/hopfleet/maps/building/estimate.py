@@ -14,7 +14,7 @@ from hopfleet.maps.arrays import NONE, Array, distinct, find, to_numpy
 from hopfleet.maps.building.compact import AddressBook
 from hopfleet.maps.building.hops import Tally, answers_of
 from hopfleet.maps.building.trials import Claims, Probes, claims_of
-from hopfleet.maps.hops import flow_hashes
+from hopfleet.maps.hops import Outdated, flow_hashes
 from hopfleet.maps.inference.walk import WIDTH, is_complete
 from hopfleet.maps.labels import is_traced
 from hopfleet.maps.manifest import Estimate, Interval, Missing
@@ -51,15 +51,12 @@ def estimate(
     pool: Executor,
 ) -> Estimate | None:
     """None if the round traced no pair of its sample."""
-    full_traces, outdated = found["full_traces"], found["outdated"]
+    full_traces, outdated = found["full_traces"], Outdated(found, len(index.prefixes.key))
     pairs = distinct(_pair_keys(full_traces)[~to_numpy(full_traces["watched"])])
     if not len(pairs):
         return None
     pair = find(pairs, _pair_keys(tally.sample))
-    since = np.full(len(index.prefixes.key) + 1, NONE, np.int64)
-    np.maximum.at(since, to_numpy(outdated["prefix"]), to_numpy(outdated["id"]))
-    since = since.take(to_numpy(tally.sample["prefix"]), mode="clip")
-    counts = (pair != NONE) & (to_numpy(tally.sample["id"]) > since)
+    counts = (pair != NONE) & ~outdated.covers(tally.sample)
     sample, pair = tally.sample.filter(counts), pair[counts]
     responder = book.ids(sample["responder"])
     flow = flow_hashes(sample)

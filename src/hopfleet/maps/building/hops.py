@@ -26,7 +26,7 @@ from hopfleet.maps.arrays import (
 )
 from hopfleet.maps.building.compact import AddressBook
 from hopfleet.maps.building.selection import Selection
-from hopfleet.maps.hops import HOPS, flow_hashes, flow_keys, outdated_ids
+from hopfleet.maps.hops import HOPS, Outdated, flow_hashes, flow_keys
 from hopfleet.maps.labels import Labels, words
 from hopfleet.maps.sightings import AS_TARGET, NO_HOP, Answers, Habits, Sightings, merge, sight
 from hopfleet.maps.spelling import address_column
@@ -111,14 +111,14 @@ def write_hops(
     """The `listeners` get the results of each part too."""
     folder = map_dir / HOPS
     folder.mkdir(exist_ok=True)
-    since = outdated_ids(found["outdated"], len(labels.prefixes))
+    outdated = Outdated(found, len(labels.prefixes))
 
     def write(n: int) -> _Part:
         hops = _recognise_hosts(selection.read(selection.parts[n]), found["expiring"])
         hops = _restore_quotes(hops, found["lowering"])
         for hear in listeners:
             hear(hops)
-        return _write_part(folder / f"part-{n:05}.parquet", hops, book, labels, since)
+        return _write_part(folder / f"part-{n:05}.parquet", hops, book, labels, outdated)
 
     parts = in_threads(write, range(len(selection.parts)), threads=PARTS_AT_ONCE)
     return _add_up(selection, parts, book)
@@ -249,12 +249,12 @@ def _write_part(
     part: pa.Table,
     book: AddressBook,
     labels: Labels,
-    since: Array,
+    outdated: Outdated,
 ) -> _Part:
     table, keys = part.combine_chunks(), ("prefix", "vantage", "hop_limit", "outcome")
     key = ix.reply_key(*(to_numpy(table[name]) for name in keys))
     # A reply from before a route change still vouches for a last hop, but places no router.
-    is_old = to_numpy(table["id"]) <= since.take(to_numpy(table["prefix"]), mode="clip")
+    is_old = outdated.covers(table)
     key[is_old & (key & 0xFF == Outcome.TIME_EXCEEDED)] += Outcome.LATE - Outcome.TIME_EXCEEDED
     order = key.view(np.uint64).argsort()  # unsigned, so that NO_PREFIX sorts last
     key, table, is_old = key[order], table.take(order), is_old[order]

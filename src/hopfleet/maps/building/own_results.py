@@ -6,7 +6,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from hopfleet.core.findings import NO_PREFIX, SCHEMAS, Purpose
+from hopfleet.core.findings import NO_PREFIX, SCHEMAS, Findings, Purpose
 from hopfleet.core.job import Job
 from hopfleet.core.probes import Outcome, Result, steady_flow
 from hopfleet.maps import index as ix
@@ -23,18 +23,16 @@ from hopfleet.maps.arrays import (
     to_numpy,
 )
 from hopfleet.maps.building.compact import AddressBook
-from hopfleet.maps.hops import flow_hashes, outdated_ids, results_in
+from hopfleet.maps.hops import Outdated, flow_hashes, results_in
 
 _REFUSAL = ["vantage", "prefix", "purpose", "id", "target", "outcome", "responder", "code"]
 
 
 class OwnResults:
-    def __init__(self, outdated: pa.Table, job: Job, book: AddressBook) -> None:
+    def __init__(self, found: Findings, job: Job, book: AddressBook) -> None:
         self._book = book
-        self._targets, self._since = (
-            strings(job.targets.address),
-            outdated_ids(outdated, len(job.targets)),
-        )
+        self._targets = strings(job.targets.address)
+        self._outdated = Outdated(found, len(job.targets))
         self.watched = distinct(
             ix.pair_key(*np.array(job.watched, np.int64).reshape(-1, 2).T[::-1])
         )
@@ -84,7 +82,7 @@ class OwnResults:
 
     def _current(self, hops: pa.Table) -> pa.Table:
         prefix, purpose, outcome = (to_numpy(hops[n]) for n in ("prefix", "purpose", "outcome"))
-        is_new = to_numpy(hops["id"]) > self._since.take(prefix, mode="clip")
+        is_new = ~self._outdated.covers(hops)
         is_result = (purpose == Purpose.MAP) & (outcome <= Outcome.REACHED)
         return hops.filter(is_new & is_result & (prefix != NO_PREFIX)).combine_chunks()
 
