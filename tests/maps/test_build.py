@@ -10,7 +10,9 @@ from hopfleet.core.errors import InputError
 from hopfleet.core.findings import NO_PREFIX, SCHEMAS, Ending, Purpose
 from hopfleet.core.probes import Method, Outcome
 from hopfleet.inputs import parse_prefix
-from hopfleet.maps.building import compact, selection
+from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.lab.simulator import simulate
+from hopfleet.maps.building import compact, selection, spill
 from hopfleet.maps.reader import Map
 from tests.support.maps import Sketch, ip, path_of, prefix
 
@@ -89,6 +91,8 @@ def test_parts_and_batch_sizes_change_nothing(tmp_path, monkeypatch):
     sketch.build(tmp_path / "whole")
     monkeypatch.setattr(selection, "ROWS_PER_PART", 7)
     monkeypatch.setattr(selection, "ROWS_PER_SLICE", 5)
+    monkeypatch.setattr(spill, "ROWS_PER_BLOCK", 2)
+    monkeypatch.setattr("hopfleet.maps.index.REPLIES_PER_TASK", 4)
     monkeypatch.setattr(compact, "MAX_LOOSE_BATCHES", 4)
     map_ = sketch.build(tmp_path / "parts")
     assert len(list((tmp_path / "parts/hops.parquet").iterdir())) == 9
@@ -200,3 +204,8 @@ def test_a_targets_own_port_unreachable_is_reached_in_both_tables(tmp_path):
     sketch.build(tmp_path)
     assert rows(tmp_path, "hops", "outcome", "code")[2:] == [("reached", 4), ("unreachable", 4)]
     assert rows(tmp_path, "destinations", "ending", "code") == [("reached", None)]
+
+
+def test_a_map_says_when_its_probes_were_sent(tmp_path):
+    network = Drawing().sites("core edge#", count=2, targets=2).network()
+    assert simulate(network, network.job(), tmp_path).manifest.course

@@ -38,6 +38,7 @@ from hopfleet.maps.building.spill import Spill
 from hopfleet.maps.building.targets import withdraw_proxied_arrivals, withdraw_replies_past_targets
 from hopfleet.maps.building.watching import with_traces
 from hopfleet.maps.checksums import write_checksums
+from hopfleet.maps.course import course_of
 from hopfleet.maps.inventory import with_listed_locals
 from hopfleet.maps.labels import Labels, ending_word, is_traced, tracing_vantage, words
 from hopfleet.maps.limits import write_limits
@@ -83,6 +84,7 @@ def build(
             sources.hear(selection.read(selection.others))
             tally = write_hops(out_dir, selection, book, labels, found, [own.hear, sources.hear])
         found["aliases"] = sources.corroborated()
+        seconds, sent = selection.seconds
         del selection, sources
         found.update(zip(NUMBERED_AHEAD, map(pa.table, numbered), strict=True))
         bare, identity = _index(job, found, tally, book, pool, aside)
@@ -142,6 +144,7 @@ def build(
         estimate=quality,
         missing=missing,
         checksum=checksum,
+        course=course_of(seconds, sent, started, finished),
     ).judged()
     write_manifest(out_dir, manifest)
     return manifest

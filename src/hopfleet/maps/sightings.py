@@ -46,7 +46,7 @@ class Habits(NamedTuple):
     before_target: Array  # the next hop answered as the probe's target
     after_target: Array  # or the hop before did
 
-    def count(self, more: "Habits") -> None:
+    def add(self, more: "Habits") -> None:
         """Add some to these, which are totals by address."""
         for name, total, addresses in zip(self._fields, self, more, strict=True):
             if name != "wavering_from":

@@ -135,7 +135,7 @@ def _add_up(selection: Selection, parts: Iterable[_Part], book: AddressBook) -> 
     for part in parts:
         seen[part.routers] = asked[part.asked] = hosts[part.hosts] = True
         np.add.at(errors, part.errors, 1)
-        habits.count(part.habits)
+        habits.add(part.habits)
         sightings.append(part.sightings)
         expired.append(count + np.flatnonzero(part.expired))
         count = replies.put(count, part.replies)

@@ -36,6 +36,7 @@ class _Slice:
     ids: Array  # two rows: where each run of consecutive ones starts and stops
     probes: Array
     answers: Array
+    seconds: Array  # two rows: each in which probes were sent, and how many
     responders: pa.Array
     late: pa.Table
     copies: pa.Table  # results whose id is not theirs alone; `rows` and the counts lack them
@@ -67,6 +68,7 @@ class Selection:
         self._slices = slices
         self.probes = np.sum([each.probes for each in slices], axis=0)  # by vantage
         self.answers = np.sum([each.answers for each in slices], axis=0)
+        self.seconds = np.hstack([each.seconds for each in slices])
         # The responders of errors that came after the wait.
         self.late = _once(pa.concat_tables(each.late for each in slices))["responder"].drop_null()
 
@@ -135,6 +137,7 @@ def _sort(
         ids=_runs(ids[sent]),
         probes=np.bincount(vantage[sent], minlength=len(job.vantages)),
         answers=np.bincount(vantage[heard], minlength=len(job.vantages)),
+        seconds=np.stack(np.unique(np.floor(to_numpy(piece["time"])[sent]), return_counts=True)),
         responders=pc.unique(piece["responder"]),
         late=piece.filter(outcome == Outcome.LATE),
         copies=piece.filter(copies),
