@@ -19,7 +19,9 @@ from hopfleet.coordinator.chores import last_map, saved_job
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.detours import Route
 from hopfleet.coordinator.mandate import Mandate, stop
+from hopfleet.coordinator.monitoring import monitor
 from hopfleet.coordinator.processes import Died, ForkServer, Helper
+from hopfleet.coordinator.reporting import FleetSink
 from hopfleet.coordinator.state import KEEPER, STANDBY, Duty, Phase, Seat
 from hopfleet.core._heap import use_huge_pages
 from hopfleet.core.bookings import TRACE_TIMEOUT_S, Slots
@@ -134,6 +136,10 @@ class _Worker:
     def route(self, address: str) -> Route:
         return Route(self.network, address, self.config.addresses)
 
+    def monitors(self, job: Job) -> bool:
+        """The last shard has the least to plan."""
+        return job.settings.monitor and self.place == self.duty.shards
+
     def check_round(self, round: int) -> None:
         if round != self.duty.round:
             raise Refused(f"this worker is not in round {round}")
@@ -168,6 +174,8 @@ class _Worker:
                     return log.info("stopping: other targets are blocked, or a router is split")
                 if self.vacancy.role == KEEPER and needs_new_identifier(before, self.job):
                     return log.info("stopping: other addresses are listed")
+                if self.monitors(self.job) != self.monitors(before):
+                    return log.info("stopping: monitoring was turned on or off")
                 self.planner.revise(self.job)
                 self.mandate.revision = revision
             await asyncio.sleep(REPORT_S)
@@ -236,7 +244,12 @@ class _ShardWorker(_Worker):
         self.server.handle(calls.SHARD_STATUS, self._status)
         self.server.handle(calls.SHARD_IDENTITIES, self._identities)
         self.server.handle(calls.TRACE, self._trace)
-        return [self._plan(), self._save(), self._call(self._book), self._call(self._consult)]
+        loops = [self._plan(), self._save(), self._call(self._book), self._call(self._consult)]
+        if previous and self.monitors(self.job):
+            job = await saved_job(self.store, duty.round % STANDBY) if duty.standby else self.job
+            sink = FleetSink(self.config, self.replica)
+            loops.append(monitor(self.planner.prober, job, previous, sink, not duty.standby))
+        return [*loops]
 
     def _is_in_office(self) -> bool:
         return monotonic() < self.mandate.tenure.held_until
