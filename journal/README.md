@@ -18,6 +18,7 @@ Each entry gives a problem, the options that were tried, and their figures at th
 - [Learning a limit only from drops](limits-from-drops.md)
 - [Where a tight router lies](placing-tight-routers.md)
 - [Tight routers among fast ones](tight-routers-among-fast-ones.md)
+- [Rejected ideas](rejected/budget.md)
 
 ## Last hops
 
@@ -26,6 +27,7 @@ Each entry gives a problem, the options that were tried, and their figures at th
 - [The census as arrays, for one reply a prefix](census-as-arrays.md)
 - [One reading of a trace's end, and what it rests on](ends.md)
 - [Loops are read once, and in waves](loops-in-waves.md)
+- [Rejected ideas](rejected/last-hops.md)
 
 ## Paths and links
 
@@ -44,11 +46,13 @@ Each entry gives a problem, the options that were tried, and their figures at th
 - [Silent hops that are not there](silent-hops.md)
 - [A silence stands where the vantage's own results place it](placing-silences.md)
 - [Optional work gets an allowance](allowances.md)
+- [Rejected ideas](rejected/paths-and-links.md)
 
 ## Warm rounds and changes
 
 - [What a warm round may keep](warm-rounds.md)
 - [Results have a time](results-have-a-time.md)
+- [Rejected ideas](rejected/warm-rounds.md)
 
 ## Time and scale
 
@@ -63,6 +67,7 @@ Each entry gives a problem, the options that were tried, and their figures at th
 - [The first full-size round after the fixes](first-full-size-round-after-the-fixes.md)
 - [Progress, the expected end, and dry runs](expected-end.md)
 - [From the last probe to the map](publishing.md)
+- [Rejected ideas](rejected/time-and-scale.md)
 
 ## The fleet
 
@@ -80,6 +85,7 @@ Each entry gives a problem, the options that were tried, and their figures at th
 - [Sending on another machine's clock](agent-timing.md)
 - [Agents keep the blocklist, and maps have ids](agents-keep-the-blocklist.md)
 - [Credentials for readers](readers-credentials.md)
+- [Rejected ideas](rejected/fleet.md)
 
 ## Maps and questions
 
@@ -93,6 +99,7 @@ Each entry gives a problem, the options that were tried, and their figures at th
 - [Links' delays](link-delays.md)
 - [Routers' ASes, and AS paths](router-ases.md)
 - [The HTTP API](http-api.md)
+- [Rejected ideas](rejected/maps-and-questions.md)
 
 ## Testing and comparing
 
