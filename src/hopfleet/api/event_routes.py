@@ -32,12 +32,12 @@ async def events(
     wait: Annotated[float, Meta(ge=0, le=MAX_WAIT_S, description="Seconds, for a first.")] = 0,
 ) -> Page:
     """Changes of the network, oldest first."""
-    page = await call.backend.events(query := Query(after, since, limit))
+    page = await call.feed.page(query := Query(after, since, limit))
     if page.events or not wait:
         return page
     async with call.feed.seat():
         await call.feed.wait(max(after, page.latest), wait)
-    return await call.backend.events(query)
+    return await call.feed.page(query)
 
 
 @route("/v1/events/{id:[0-9]{1,12}}")

@@ -9,7 +9,7 @@ from contextlib import suppress
 from hopfleet.api.backend import Backend
 from hopfleet.core.errors import HopfleetError
 from hopfleet.core.events import Event
-from hopfleet.events.log import MAX_KEPT, Query
+from hopfleet.events.log import MAX_KEPT, Page, Query
 
 FRESH_S = 0.5  # also the longest that a path waits for the copy
 ASK_S = 10.0
@@ -30,8 +30,19 @@ class Feed:
         if self._asking is None or (self._asking.done() and now > self._asked_at + FRESH_S):
             self._asking, self._asked_at = asyncio.create_task(self._catch_up()), now
         if not self._asking.done():
-            await asyncio.wait([self._asking], timeout=self._asked_at + FRESH_S - now)
+            await asyncio.wait([self._asking], timeout=max(self._asked_at + FRESH_S - now, 0))
         return list(self._events)
+
+    async def page(self, query: Query) -> Page:
+        """From the leader itself. Whoever sees an event there will look for it on a path next."""
+        page = await self._backend.events(query)
+        if page.latest != self._last:
+            self._asked_at = -math.inf
+        return page
+
+    @property
+    def _last(self) -> int:
+        return self._events[-1].id if self._events else 0
 
     def seat(self) -> asyncio.Semaphore:
         """To hold while waiting."""
@@ -50,8 +61,7 @@ class Feed:
         with suppress(HopfleetError, OSError):
             async with asyncio.timeout(ASK_S):
                 while True:
-                    last = self._events[-1].id if self._events else 0
-                    page = await self._backend.events(Query(last))
+                    page = await self._backend.events(Query(last := self._last))
                     self._events += page.events
                     if page.latest < last:  # the fleet was put back to a backup
                         self._events.clear()

@@ -3,6 +3,7 @@ import { drawAs } from "./as.js";
 import { drawChanges } from "./changes.js";
 import { drawContents } from "./contents.js";
 import { byId, html, put, redraw, stat } from "./dom.js";
+import { drawEvent, drawEvents, drawTimeline, drawWarning, events, followEvents, touchingRouter } from "./events.js";
 import { drawRound } from "./fleet.js";
 import { count, duration, moment, percent } from "./format.js";
 import { PAGE } from "./lists.js";
@@ -32,6 +33,7 @@ let turn = 0; // of showMap, so that an overtaken call stops
 let hasFailed = false; // the last showMap, which the next poll repeats
 let heard = null; // when a poll last went well
 let hasFleet = false;
+let drawn = null; // the events on the page
 let gestures = 0;
 let suggesting = new AbortController();
 
@@ -76,6 +78,7 @@ async function showMap(mine, settle) {
       error.isMistake ? error : Promise.reject(error),
     ),
   );
+  warnOf(mine, "path", async () => (await ask("path", { vantage, target })).events);
   const lists = contents.show({ manifest }, (signal) =>
     Promise.all(["watched", "unfinished", "unseen"].map((list) => ask(list, { limit: 0 }, signal))),
   );
@@ -85,8 +88,17 @@ async function showMap(mine, settle) {
   const name = named ?? hops[hops.length >> 1]?.interfaces[0].router;
   if (mine !== turn) return;
   preset("router-form", { router: name ?? "" });
-  if (!name) return router.clear();
-  router.show({ manifest, name, far }, (signal) => ask("neighbourhood", { router: name }, signal)).then(settle);
+  const around = name && router.show({ manifest, name, far }, (signal) => ask("neighbourhood", { router: name }, signal));
+  warnOf(mine, "router", async () => touchingRouter(manifest, await around));
+  if (around) around.then(settle);
+  else router.clear();
+}
+
+/** Beside a panel, which keeps its answer while events come. If the question fails, it complains. */
+async function warnOf(mine, panel, touching) {
+  put(byId(`${panel}-events`));
+  const found = events.length ? await touching().catch(() => []) : [];
+  if (mine === turn) put(byId(`${panel}-events`), drawWarning(found, panel));
 }
 
 function showOverview(manifest) {
@@ -169,6 +181,7 @@ async function followMaps(signal) {
 function showMapOrRetry(settle = () => {}) {
   const mine = ++turn;
   hasFailed = false;
+  put(byId("event"), drawEvent(place().event));
   showMap(mine, () => mine === turn && settle()).catch((error) => {
     if (mine !== turn) return;
     hasFailed = true;
@@ -186,6 +199,16 @@ async function followFleet(signal) {
   put(byId("chart"), drawChart(status, history, byId("chart").clientWidth));
 }
 
+async function showEvents(signal) {
+  await followEvents(signal);
+  byId("events").hidden = !(events.length || hasFleet);
+  redraw(byId("timeline"), drawTimeline(hasFleet ? Date.now() / 1000 : 0));
+  if (drawn === events) return;
+  drawn = events;
+  put(byId("event-list"), drawEvents());
+  if (events.length) showMapOrRetry();
+}
+
 function warn(error) {
   put(byId("trouble"), error && drawTrouble(error, heard, hasFleet)).hidden = !error;
   byId("fleet").classList.toggle("stale", Boolean(error));
@@ -195,7 +218,7 @@ function warn(error) {
 async function poll() {
   if (!document.hidden) {
     const signal = AbortSignal.timeout(PATIENCE_MS);
-    const outcomes = await Promise.allSettled([followMaps(signal), followFleet(signal)]);
+    const outcomes = await Promise.allSettled([followMaps(signal), followFleet(signal), showEvents(signal)]);
     const failure = outcomes.find((outcome) => outcome.reason);
     if (!failure) heard = Date.now() / 1000;
     if (!failure && !byId("trouble").hidden) showMapOrRetry(); // for the panels that failed meanwhile
@@ -229,7 +252,7 @@ byId("version").addEventListener("change", (event) => go({ map: event.target.val
 addEventListener("go", ({ detail: panel }) => {
   const form = byId(`${panel}-form`);
   form?.reset();
-  showMapOrRetry(untilUserScrolls(() => form && reveal(form.parentElement)));
+  showMapOrRetry(untilUserScrolls(() => panel && reveal(byId(panel).closest("section"))));
 });
 history.scrollRestoration = "manual"; // the browser's comes before the panels are filled
 addEventListener("popstate", ({ state }) => {

@@ -16,6 +16,7 @@ const PANELS = {
   router: "router",
   far: "router",
   as: "as",
+  event: "event",
   only_vantage: "changes",
   only_target: "changes",
   only_router: "changes",

@@ -1,0 +1,118 @@
+// Changes of the network: a timeline, a list, and a warning beside whatever one has touched.
+
+import { get } from "./api.js";
+import { html, note, svg, table } from "./dom.js";
+import { clock, count, duration, milliseconds, moment, plural } from "./format.js";
+import { among, paged } from "./lists.js";
+import { asLink, leadsTo, pathLink, routerLink } from "./place.js";
+
+const MAX_LANES = 8;
+const LANE = 16; // pixels
+const MAX_WARNINGS = 5;
+
+/** All that the fleet keeps, oldest first. It is replaced whenever it changes. */
+export let events = [];
+
+export async function followEvents(signal) {
+  for (;;) {
+    const after = events.at(-1)?.id ?? 0;
+    const page = await get("events", { after }, signal);
+    if (page.latest < after) events = []; // the fleet was put back to a backup
+    else if (page.events.length) events = [...events.filter(({ id }) => id >= page.oldest), ...page.events];
+    else return;
+  }
+}
+
+const mood = ({ kind, state }) => (["link_down", "unreachable"].includes(kind) ? "bad" : state ? "warn" : "good");
+const label = (event) => event.kind.replace("_", " ");
+const chip = (event) => html("a", { class: `chip ${mood(event)}`, ...leadsTo({ event: event.id }) }, label(event));
+
+function where({ near, far, asn, prefix, vantage, rtt_before_ms: before, rtt_after_ms: after, flapping }) {
+  const parts = [
+    prefix ? pathLink(prefix, vantage ? { vantage } : {}) : asn && asLink(asn),
+    vantage && `from ${vantage}`,
+    near && [(prefix || asn) && "at ", routerLink(near)],
+    far && ["→ ", routerLink(far)],
+    before !== null && after !== null && `${milliseconds(before)} to ${milliseconds(after)}`,
+    flapping && html("span", { class: "chip warn" }, "flapping"),
+  ];
+  return parts.filter(Boolean).map((part) => [part, " "]);
+}
+
+/** A lane for each of the latest subjects, with a bar for as long as it was not as before. */
+export function drawTimeline(now) {
+  const subjects = [...new Set(events.map(({ subject }) => subject).reverse())].slice(0, MAX_LANES);
+  if (!subjects.length) return null;
+  const lanes = subjects.map((subject) => events.filter((event) => event.subject === subject));
+  const last = Math.max(now, events.at(-1).confirmed);
+  const first = Math.min(last - 60, ...lanes.map(([event]) => event.last_normal));
+  const x = (time) => `${1 + (98 * (time - first)) / (last - first)}%`;
+  const height = LANE * (lanes.length + 1);
+  function lane(its, n) {
+    const y = LANE * (n + 0.5);
+    const line = (kind, from, to) => svg("line", { class: kind, x1: x(from), x2: x(to), y1: y, y2: y });
+    const mark = (event) =>
+      svg(
+        "a",
+        leadsTo({ event: event.id }),
+        svg("title", {}, `${clock(event.first_seen)}, ${label(event)}: ${event.subject}`),
+        svg("circle", { class: mood(event), cx: x(event.first_seen), cy: y, r: 5.5 }),
+      );
+    const lasted = (event, n) => event.state && line(`lasted ${mood(event)}`, event.first_seen, its[n + 1]?.first_seen ?? last);
+    return [line("lane", first, last), its.map(lasted), its.map(mark)];
+  }
+  const end = (time, anchor) => svg("text", { x: x(time), y: height - 2, "text-anchor": anchor }, moment(time));
+  return svg("svg", { width: "100%", height, "aria-label": "Timeline" }, lanes.map(lane), end(first, "start"), end(last, "end"));
+}
+
+export function drawEvents() {
+  if (!events.length) return note("None so far. A fleet finds them only with monitoring on.");
+  return paged("events", {
+    headings: [">id", "First seen", "What", "Where", ">paths"],
+    load: among(
+      [...events].reverse(),
+      (each) => [label(each), each.near, each.far, each.prefix, each.vantage, each.asn && `AS${each.asn}`],
+      (each) => [each.id, moment(each.first_seen), chip(each), where(each), count(each.paths)],
+    ),
+  });
+}
+
+export function drawEvent(id) {
+  const event = events.find((each) => each.id === Number(id));
+  if (!event) return id && note(`Event ${id} is not kept here.`);
+  const { example, last_normal: normal, first_seen: seen, confirmed } = event;
+  return [
+    html("h3", {}, `Event ${event.id}`, chip(event), html("span", {}, where(event))),
+    note(
+      `Normal at ${clock(normal)}, changed at ${clock(seen)}, confirmed ${duration(confirmed - seen)} later. `,
+      `It touches ${plural(event.paths, "path")} of map ${event.map}, `,
+      `from ${plural(event.vantages, "vantage")} to ${plural(event.prefixes, "prefix", "prefixes")}.`,
+    ),
+    example && drawExample(example),
+  ];
+}
+
+function drawExample({ vantage, prefix, before, after }) {
+  const cell = (hops, n, others, kind) =>
+    hops[n] ? html("span", { class: others.includes(hops[n]) ? "" : `chip ${kind}` }, routerLink(hops[n])) : n < hops.length && "*";
+  const rows = Array.from({ length: Math.max(before.length, after.length) }, (_, n) => [
+    n + 1,
+    cell(before, n, after, "bad"),
+    cell(after, n, before[n] === null ? after : before, "warn"), // beside an unknown hop, none is new
+  ]);
+  return [note(`Measured from ${vantage} to `, pathLink(prefix, { vantage })), table([">hop", "Before", "After"], rows)];
+}
+
+export const drawWarning = (touching, what) =>
+  touching.length > 0 &&
+  html(
+    "div",
+    { class: "touched", role: "status" },
+    `${plural(touching.length, "event has", "events have")} touched this ${what} since it was mapped.`,
+    touching.slice(-MAX_WARNINGS).map((each) => html("div", {}, clock(each.first_seen), " ", chip(each), " ", where(each))),
+  );
+
+export const touchingRouter = (manifest, { interfaces }) =>
+  events.filter(
+    ({ near, far, confirmed }) => confirmed >= manifest.started && interfaces.some(({ address }) => [near, far].includes(address)),
+  );

@@ -1,0 +1,124 @@
+"""Events at the API, the command and the page."""
+
+import json
+import re
+import subprocess
+import sys
+import threading
+import time
+from urllib.request import Request, urlopen
+
+import pytest
+from playwright.sync_api import expect
+
+from hopfleet.client import Client, NotFound, Unavailable
+from hopfleet.core.errors import HopfleetError
+from hopfleet.core.events import Example, Kind
+from hopfleet.events.log import Query
+from tests.support.events import change
+from tests.support.maps import ip, prefix
+
+NOW = time.time()
+EXAMPLE = Example(
+    "v0", prefix(1), ip(80), (ip(1), ip(2), ip(7), ip(8)), (ip(1), ip(2), None, ip(6))
+)
+DOWN = change("l", at=NOW - 600, near=ip(2), far=ip(7), paths=1200, example=EXAMPLE)
+UP = change("l", "", at=NOW - 60, near=ip(2), far=ip(7))
+
+
+@pytest.fixture
+def fleet(fleet):
+    fleet.report(DOWN)
+    return fleet
+
+
+def command(*arguments):
+    return [sys.executable, "-m", "hopfleet", *arguments]
+
+
+def run(*arguments):
+    done = subprocess.run(command(*arguments), capture_output=True, text=True)
+    return done.stdout + done.stderr
+
+
+def test_the_list_has_the_agreed_names(url, fleet):
+    fleet.report(UP)
+    with urlopen(f"{url}/v1/events?after=1") as response:
+        (event,) = json.load(response)["events"]
+    wanted = {"id": 2, "kind": "link_up", "first_seen": NOW - 65, "confirmed": NOW - 60}
+    assert event.items() >= (wanted | {"near": ip(2), "far": ip(7)}).items()
+    assert Client(url).event(1).example == EXAMPLE
+    with pytest.raises(NotFound):
+        Client(url).event(3)
+
+
+def test_a_reader_can_wait_for_the_next(url, fleet):
+    threading.Timer(0.3, fleet.report, [UP]).start()
+    assert [each.id for each in Client(url).event_page(Query(1), wait_s=15).events] == [2]
+
+
+def test_the_command_lists_follows_and_shows_one(url, fleet):
+    with subprocess.Popen(command("events", "-f", f"--api={url}"), stdout=subprocess.PIPE) as tail:
+        try:
+            assert f"link {ip(2)} > {ip(7)} is down (paths: 1,200)" in str(tail.stdout.readline())
+            fleet.report(UP)
+            assert b"is up again" in tail.stdout.readline()
+        finally:
+            tail.kill()
+    for since in "5m", "1", time.strftime("%Y-%m-%d %H:%M", time.gmtime(NOW - 300)):
+        assert re.fullmatch(r" +2 .* link_up .*\n", run("events", f"--api={url}", "--since", since))
+    assert re.search(rf"3 +{ip(7)} +\*", run("events", "1", f"--api={url}"))
+    assert "is not an age" in run("events", f"--api={url}", "--since=lately")
+
+
+def test_a_path_names_only_the_events_that_touched_it_since_its_round(url, fleet):
+    began = Client(url).manifest().started
+    fleet.report(
+        change("before the round", at=began - 1, near=ip(1), far=ip(2)),
+        change("its origin", kind=Kind.UNREACHABLE, asn=64500),
+        change("another origin", kind=Kind.REROUTED, asn=64501, near=ip(2)),
+        change("another vantage", kind=Kind.LATENCY, prefix=prefix(0), vantage="v1"),
+    )
+    assert [each.subject for each in Client(url).path("v0", prefix(0)).events] == ["its origin"]
+    assert "is down" in run("path", "--vantage=v0", prefix(1), f"--api={url}")
+
+
+def test_paths_and_health_are_served_while_events_cannot_be(url, fleet):
+    async def no_leader(_):
+        raise HopfleetError("no leader")
+
+    fleet.events = no_leader
+    with pytest.raises(Unavailable):
+        list(Client(url).events())
+    assert Client(url).path("v0", prefix(1)).hops
+    with urlopen(Request(f"{url}/healthz", headers={"Host": "a.example"})) as response:
+        assert response.status == 200
+
+
+def test_the_metrics_have_events_and_watched_pairs(url):
+    with urlopen(f"{url}/metrics") as response:
+        lines = response.read().decode().splitlines()
+    pair = f'{{prefix="{prefix(0)}",vantage="v0"}}'
+    assert 'hopfleet_events_total{kind="link_down"} 1.0' in lines
+    assert f"hopfleet_pair_reachable{pair} 0.0" in lines
+    assert f"hopfleet_pair_rtt_seconds{pair} 0.012" in lines
+
+
+def test_the_page_shows_events_as_they_come(url, fleet, page):
+    page.goto(f"{url}/#vantage=v0&target={prefix(1)}&router={ip(7)}")
+    expect(page.locator("#timeline circle.bad")).to_have_count(1)
+    expect(page.locator("#path-events")).to_contain_text("1 event has touched this path")
+    fleet.report(UP, change("<b>", kind=Kind.REROUTED, at=NOW, asn=64501, vantage="<b>x"))
+    expect(page.locator("#timeline circle")).to_have_count(3)
+    expect(page.locator("#event-list tr").nth(1)).to_contain_text("AS64501 from <b>x")
+    expect(page.locator("#path-events")).to_contain_text("2 events have touched this path")
+    expect(page.locator("#router-events")).to_contain_text("2 events have touched this router")
+
+    page.locator("#timeline circle.bad").click()
+    page.reload()
+    expect(page.locator("#event")).to_contain_text("It touches 1,200 paths")
+    expect(page.locator("#event td .bad").first).to_have_text(ip(7))
+    page.fill("#path-form [name=target]", prefix(0))
+    page.click("#path-form button")
+    expect(page.locator("#path")).to_contain_text(ip(5))
+    expect(page.locator("#path-events")).to_be_empty()
