@@ -109,7 +109,7 @@ class Asker:
         if (refusal := trace.refusal) and refusal.responder:
             hops.setdefault(distance(refusal), refusal.responder)
         last = flow.results.get(trace.top)
-        ending = bool(trace.arrival), bool(refusal or trace.turn), last.rtt_ms if last else None
+        ending = bool(trace.arrival), bool(refusal), bool(trace.turn), last.rtt_ms if last else None
         return Course(self._wires, spot, before, listed, dict(sorted(hops.items())), *ending)
 
     async def traces(self, spots: Iterable[Spot]) -> list[Course]:

@@ -23,7 +23,8 @@ class Course:
     listed: dict[int, int]  # as from `Baseline.listed`
     hops: Hops
     arrives: bool  # the target answers
-    is_turned_back: bool  # by a refusal or a loop
+    is_refused: bool
+    loops: bool
     rtt_ms: float | None  # to its last router
 
     @property
@@ -41,8 +42,9 @@ class Course:
 
     @property
     def stop(self) -> int:
-        """The identity of its last router."""
-        return min(self.wires.baseline.identities([self.last]), default=NONE)
+        """The identity of its last router. The way back in a loop may be new to the map."""
+        last = [self.last, self.hops.get(self.top - self.loops)]
+        return min(self.wires.baseline.identities(last), default=NONE)
 
     @cached_property
     def falls_short(self) -> bool:
@@ -51,12 +53,15 @@ class Course:
         ending, end = table.ending[self.spot.prefix], int(table.last_hop[self.spot.prefix])
         if self.arrives or (end != NONE and self.meets(end)):
             return False
+        lacking = max(self.listed.values(), default=0) - self.top
+        if self.loops:
+            return ending != Ending.LOOP or lacking > 1
         if ending == Ending.REACHED:
-            return self.top < max(self.listed.values(), default=0)
+            return lacking > 0
         if last not in self.listed or ending == Ending.LOOP:
-            return self.top + FAR_SHORT <= max(self.listed.values(), default=0)
+            return lacking >= FAR_SHORT
         following = self.listed.keys() & self.wires.after(last)
-        if self.is_turned_back:
+        if self.is_refused:
             return bool(following)
         return any(self.listed.keys() & self.wires.after(each) for each in following)
 
@@ -73,6 +78,22 @@ class Course:
         return [
             hop for hop, address in self.hops.items() if self.before.get(hop, address) != address
         ]
+
+    def new_links(self) -> list[tuple[Address, Address]]:
+        """Its steps to an address that does not follow the router before it in the map."""
+        steps = [(hop - 1, hop) for hop in self.hops if hop - 1 in self.hops]
+        return [
+            (self.hops[near], self.hops[far])
+            for near, far in steps
+            if near in self.strange or far in self.strange
+            if self.ids[near] == NONE or self.ids[far] not in self.wires.after(self.ids[near])
+        ]
+
+    def hops_gained(self, address: int) -> int | None:
+        """By how many it is longer where it rejoins its path, past what answered at its spot."""
+        at = self.listed.get(address, self.spot.hop)
+        later = (h - self.listed[id] for h, id in self.ids.items() if self.listed.get(id, 0) >= at)
+        return next((each + at - self.spot.hop for each in later), None)
 
     def meets(self, address: int) -> list[int]:
         """The hops at which what may be that address's router answers."""

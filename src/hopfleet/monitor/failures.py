@@ -11,6 +11,7 @@ from hopfleet.core.events import Event, Kind
 from hopfleet.maps.arrays import NONE
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import Spot
+from hopfleet.monitor.courses import Course
 from hopfleet.monitor.impact import Impact
 from hopfleet.monitor.locating import CONVERGENCE_S, Loss
 from hopfleet.monitor.wires import Wires
@@ -27,10 +28,10 @@ FLAP_S, HOLDS_S = 600.0, (0.0, 45.0, 90.0)
 class Failure:
     event: Event
     flows: list[dict[Spot, Address]]  # each with the answers that it gets while the link is up
-    addresses: set[int]  # that paths across it list, in either direction
+    wires: set[int]  # of both directions
     settled_at: float
     flaps: int = 0
-    named: list[Loss] = field(default_factory=list)  # its own wires
+    named: list[Loss] = field(default_factory=list)  # the losses of those
     losses: list[Loss] = field(default_factory=list)  # and all that it explains
 
     @property
@@ -53,78 +54,109 @@ class Failures:
         self._prober, self._asker, self._wires, self._impact = prober, asker, wires, impact
         self._emit, self._ended = emit, ended
         self._open: dict[str, Failure] = {}
+        self._new: set[Address] = set()  # the far ends of links that are known since the map
         self._returned: list[tuple[float, Failure]] = []
 
     def resume(self, event: Event) -> None:
         """Of an earlier monitor, which may have had another map."""
         wires, baseline = self._wires, self._wires.baseline
+        self._new.add(parse(event.far or "::"))
+        if event.kind is Kind.LINK_UP:
+            return
         answers = baseline.spots_for(event.witnesses).items()
         flows = [dict(some) for _, some in groupby(answers, lambda each: each[0][:3])]
         near, far = (baseline.id(parse(end or "::")) for end in (event.near, event.far))
-        for wire in wires.into(far):
-            if not wires.is_shared[wire] or wires.upstream[wire] == baseline.router[near]:
-                flows += self._answers(wire, wires.spots(wire))
-        addresses = {far, *wires.back(near, far)} - {NONE}
+        own = {it for it in wires.on({near, far} - {NONE}) if wires.far[it] == far}
+        flows += [flow for wire in own for flow in self._answers(wire, wires.spots(wire))]
+        settled_at = event.first_seen + CONVERGENCE_S
         self._watch(
-            Failure(event, flows, addresses, event.first_seen + CONVERGENCE_S, event.flapping)
+            Failure(event, flows, {*own, *wires.back(near, far)}, settled_at, event.flapping)
         )
 
     def across(self, path: Collection[int], since: float) -> Failure | None:
         """One that a path lists, and that has been down at any time `since`."""
-        recent = [failure for at, failure in self._returned if at > since]
-        known = [*self._open.values(), *recent]
-        return next((each for each in known if not each.addresses.isdisjoint(path)), None)
+        known = [*self._open.values(), *(failure for at, failure in self._returned if at > since)]
+        routers = self._routers(path)
+        return next((each for each in known if self._lies_among(each, routers)), None)
+
+    def takes_new_link(self, course: Course) -> bool:
+        """One that an event has named, in either direction."""
+        fars = [far for _, far in course.new_links()]
+        return any(far == known or share_a_link(far, known) for far in fars for known in self._new)
 
     def absorb(self, loss: Loss) -> bool:
         """Add it to a failure that explains it, if one does."""
         for failure in self._open.values():
             if self._is_own(failure, loss):
                 failure.named.append(loss)
-                failure.flows += self._answers(loss.wire, loss.spots)
-                failure.addresses.add(loss.far)
+                failure.wires.add(loss.wire)
                 failure.losses.append(loss)
                 return True
+        paths = list(map(self._routers, loss.paths))
         for failure in self._open.values():
-            listing = sum(not failure.addresses.isdisjoint(path) for path in loss.paths)
+            listing = sum(self._lies_among(failure, routers) for routers in paths)
             is_timely = loss.last_normal <= failure.settled_at
-            if is_timely and 2 * listing >= len(loss.paths) and not loss.is_the_end:
+            if is_timely and 2 * listing >= len(paths) and not loss.is_the_end:
                 failure.losses.append(loss)
                 return True
-        return False
+        return all(map(self.takes_new_link, loss.courses))
+
+    def announce_relief(self, loss: Loss, near: Address, far: Address) -> None:
+        self._new.add(far)
+        self._emit(self._event(Kind.LINK_UP, "up", loss, near, far, [loss.wire]))
 
     def announce(self, loss: Loss) -> None:
         wires, baseline, now = self._wires, self._wires.baseline, self._prober.now
         self._returned = [each for each in self._returned if each[0] > now - FLAP_S]
         last = next((it for _, it in reversed(self._returned) if self._is_own(it, loss)), None)
-        course = max(loss.courses, key=lambda each: len(each.before))
+        course = loss.courses[0]
         near = course.before.get(course.spot.hop - 1 - loss.gap)
         if near is None or not wires.joins(baseline.id(near), loss.far):
             near = baseline.address(loss.near)
-        spots = [*dict.fromkeys([course.spot, *loss.spots])]
-        flows, back = self._answers(loss.wire, spots), wires.back(loss.near, loss.far)
-        both_ways = [(wires.upstream.item(loss.wire), loss.far)]
-        both_ways += [(baseline.router.item(loss.far), each) for each in back]
-        event = Event(
-            kind=Kind.LINK_DOWN,
-            subject=f"link {text(near)} {text(baseline.address(loss.far))}",
-            state="down",
-            last_normal=loss.last_normal,
-            first_seen=loss.first_seen,
-            confirmed=now,
-            near=text(near),
-            far=text(baseline.address(loss.far)),
-            example=course.example(),
+        flows = self._answers(loss.wire, [*dict.fromkeys([course.spot, *loss.spots])])
+        own = {loss.wire, *wires.back(loss.near, loss.far)}
+        event = replace(
+            self._event(Kind.LINK_DOWN, "down", loss, near, baseline.address(loss.far), own),
             witnesses=tuple(baseline.witness(*each) for flow in flows for each in flow.items()),
-            **self._impact.across(both_ways, loss.spots)._asdict(),
         )
         if last:
             ends = {"near": last.event.near, "far": last.event.far}
             event = replace(event, subject=last.event.subject, flapping=True, **ends)
         flaps = last.flaps + 1 if last else 0
         self._emit(event)
-        self._watch(
-            Failure(event, flows, {loss.far, *back}, loss.settled_at, flaps, [loss], [loss])
+        self._watch(Failure(event, flows, own, loss.settled_at, flaps, [loss], [loss]))
+
+    def _event(
+        self,
+        kind: Kind,
+        state: str,
+        loss: Loss,
+        near: Address,
+        far: Address,
+        wires: Collection[int],
+    ) -> Event:
+        ends = [(self._wires.upstream.item(each), self._wires.far.item(each)) for each in wires]
+        return Event(
+            kind=kind,
+            subject=f"link {text(near)} {text(far)}",
+            state=state,
+            last_normal=loss.last_normal,
+            first_seen=loss.first_seen,
+            confirmed=self._prober.now,
+            near=text(near),
+            far=text(far),
+            example=loss.courses[0].example(),
+            **self._impact.across(ends, loss.spots)._asdict(),
         )
+
+    def _routers(self, path: Collection[int]) -> set[int]:
+        return {*self._wires.baseline.identity[[*path]].tolist()}
+
+    def _lies_among(self, failure: Failure, routers: set[int]) -> bool:
+        """By its routers, since a path may lack some of the parallel links between them."""
+        wires, identity = self._wires, self._wires.baseline.identity.item
+        ends = ((wires.near.item(each), wires.far.item(each)) for each in failure.wires)
+        return any(identity(near) in routers and identity(far) in routers for near, far in ends)
 
     def _is_own(self, failure: Failure, loss: Loss) -> bool:
         if failure.named:
@@ -164,7 +196,8 @@ class Failures:
             if is_up and (courses := await self._asker.traces([next(iter(flows[0]))])):
                 break
             down_at = seen_at
-        self._emit(courses[0].sequel(event, Kind.LINK_UP, down_at, seen_at, prober.now))
+        sequel = courses[0].sequel(event, Kind.LINK_UP, down_at, seen_at, prober.now)
+        self._emit(sequel if failure.wires else replace(sequel, state="up"))  # the map lacks it
         self._open.pop(event.subject, None)
         self._returned.append((prober.now, failure))
         self._ended(failure)

@@ -92,6 +92,7 @@ class Links:
             if loss:
                 self._lost[wire] = loss
                 self.sentinels.due[self._rows(wire)] = math.inf
+                loss.explained = self._prober.tasks.spawn(self._explain(loss))
                 self._prober.tasks.spawn(self._follow(loss))
             elif self._wires.first["hop"][wire]:
                 self.sentinels.begin(np.array(self._rows(wire)))
@@ -109,7 +110,7 @@ class Links:
             return None
         standing = asker.present([own, *self._moved.get(wire, wires.spots(wire))])
         found = await crossings.among(wire, asker.present([*standing, *wires.spots(wire)]))
-        courses = [] if found else await asker.traces(_most_unlike(standing)[:TRACED])
+        courses = [] if found else await asker.traces(self._best_known(wire, standing)[:TRACED])
         shifted = [it.spot.at(hop) for it in courses for hop, a in it.hops.items() if a == far]
         found = found or await crossings.among(wire, shifted)
         found = found or await crossings.of_new_flows(wire, standing, FIRST_FLOWS)
@@ -135,7 +136,7 @@ class Links:
 
     async def _follow(self, loss: Loss) -> None:
         """Find the cause, and then wait for the wire to come into use again."""
-        if not await self._explain(loss):
+        if loss.explained and not await loss.explained:
             self._suspect(loss.courses[0].spot, self._wires.baseline.address(loss.far))
         for spot in cycle(dict.fromkeys([*loss.spots, *self._wires.spots(loss.wire)])):
             await self._prober.sleep(self.sentinels.period_s.item(loss.wire))
@@ -147,7 +148,7 @@ class Links:
         """Whether a link's failure is behind it. That is announced, if it is news."""
         if self.failures.absorb(loss):
             return True
-        others = await self.sweep(locating.on_most(self._wires, loss.paths), loss.first_seen)
+        others = await self.sweep(locating.on_most(loss.ways), loss.first_seen)
         others = [it for it in others if it is not loss and loss.last_normal <= it.settled_at]
         if len(rivals := [loss] if loss.is_the_end else locating.contenders([loss, *others])) > 1:
             await self._prober.tasks.gather(map(self._try_directly, rivals))
@@ -155,7 +156,10 @@ class Links:
             return True
         cause = locating.likeliest(rivals)
         if await self._has_failed(cause) and not self.failures.absorb(cause):
-            self.failures.announce(cause)
+            if relief := cause.relief:
+                self.failures.announce_relief(cause, *relief)
+            else:
+                self.failures.announce(cause)
         return self.failures.absorb(loss)
 
     async def _try_directly(self, loss: Loss) -> None:
@@ -225,8 +229,12 @@ class Links:
         for loss in failure.losses:
             self._revive(loss)
 
-
-def _most_unlike(spots: list[Spot]) -> list[Spot]:
-    """One of each vantage first."""
-    firsts = {each.vantage: each for each in reversed(spots)}
-    return sorted(spots, key=lambda each: firsts[each.vantage] != each)
+    def _best_known(self, wire: int, spots: list[Spot]) -> list[Spot]:
+        """First, each vantage's flow of which the round has measured both ends, and the most."""
+        hops, gap = (
+            {it: self._wires.baseline.measured(it) for it in spots},
+            self._wires.gap.item(wire),
+        )
+        spots = sorted(spots, key=lambda it: (it.hop - 1 - gap not in hops[it], -len(hops[it])))
+        firsts = {each.vantage: each for each in reversed(spots)}
+        return sorted(spots, key=lambda each: firsts[each.vantage] != each)

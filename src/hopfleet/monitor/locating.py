@@ -4,10 +4,11 @@ The others lead only to it or from it, or their few flows were dealt out anew.
 """
 
 from collections import Counter
-from collections.abc import Collection, Iterable, Mapping, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Sequence
+from dataclasses import dataclass
+from itertools import chain
 
-from hopfleet.core.addresses import share_a_link
+from hopfleet.core.addresses import Address, share_a_link
 from hopfleet.core.tasks import Task
 from hopfleet.maps.arrays import NONE
 from hopfleet.monitor.baseline import Spot
@@ -31,12 +32,13 @@ class Loss:
     courses: list[Course]  # of a few of those
     is_passable: bool = False  # probes to its far address still come by its near router
     trial: Task[None] | None = None  # that finds that out
-    paths: list[dict[int, int]] = field(init=False)  # of the spots, as from `Baseline.listed`
+    explained: Task[bool] | None = None
 
     def __post_init__(self) -> None:
         wires, wire = self.wires, self.wire
         self.near, self.far, self.gap = (int(c[wire]) for c in (wires.near, wires.far, wires.gap))
         self.paths = list(map(wires.baseline.listed, self.spots))
+        self.ways = [wires.on(path) | {wire} for path in self.paths]
 
     @property
     def origins(self) -> set[int]:
@@ -50,8 +52,7 @@ class Loss:
     def is_the_end(self) -> bool:
         """Flows get as far as its near router, and are dropped or sent back there."""
         return any(
-            each.falls_short
-            and max(each.meets(self.near), default=-9) >= each.top - each.is_turned_back
+            each.falls_short and max(each.meets(self.near), default=-9) >= each.top - each.loops
             for each in self.courses
         )
 
@@ -65,6 +66,16 @@ class Loss:
             for end in rejoins
             if end in each.listed or end == self.far
         )
+
+    @property
+    def relief(self) -> tuple[Address, Address] | None:
+        """A link that the map lacks, by which all its flows now take a shorter way."""
+        gains = [each.hops_gained(self.far) for each in self.courses]
+        if self.is_cut or any(each is None or each >= 0 for each in gains):
+            return None
+        first, *others = (each.new_links() for each in self.courses)
+        shared = (it for it in first if all(it[1] in [far for _, far in own] for own in others))
+        return next(shared, None)
 
     @property
     def settled_at(self) -> float:
@@ -90,29 +101,18 @@ class Loss:
 def is_merely_mute(course: Course) -> bool:
     """Whether nothing but the silence of its spot's router speaks for a change."""
     hop = course.spot.hop
-    is_as_before = all(
-        course.hops.get(h, address) == address for h, address in course.before.items()
-    )
-    goes_on_alike = hop + 1 not in course.strange and hop - 1 not in course.strange
-    return hop not in course.hops and is_as_before and goes_on_alike and not course.falls_short
+    is_alike = not course.differing and {hop - 1, hop + 1}.isdisjoint(course.strange)
+    return is_alike and (hop not in course.hops or hop in course.before) and not course.falls_short
 
 
-def on_most(wires: Wires, paths: Sequence[Mapping[int, int]]) -> list[int]:
-    """The wires that at least half of the paths list."""
-    counts = Counter(wire for path in paths for wire in _on(wires, path))
-    return [wire for wire, count in counts.items() if 2 * count >= len(paths)]
-
-
-def _on(wires: Wires, path: Collection[int]) -> Iterable[int]:
-    routers = {*wires.baseline.router[[*path]].tolist()}
-    into = (wire for address in path for wire in wires.into(address))
-    return (it for it in into if not wires.is_shared[it] or wires.upstream.item(it) in routers)
+def on_most(ways: Sequence[set[int]]) -> list[int]:
+    """The wires that at least half of these paths have."""
+    return [wire for wire, count in Counter(chain(*ways)).items() if 2 * count >= len(ways)]
 
 
 def contenders(losses: Sequence[Loss]) -> list[Loss]:
     """Every path that lost any of the wires had a branch across the failed one."""
-    paths = [path for each in losses for path in each.paths]
-    counts = Counter(wire for path in paths for wire in _on(losses[0].wires, path))
+    counts = Counter(wire for each in losses for way in each.ways for wire in way)
     most = max(counts[each.wire] for each in losses)
     return [each for each in losses if each.is_the_end] or [
         each for each in losses if counts[each.wire] >= AS_MANY * most

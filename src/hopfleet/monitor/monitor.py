@@ -52,6 +52,7 @@ class Monitor:
         self._pairs = Pairs(gate, asker, chart.pairs, emit, suspect)
         resume = {
             Kind.LINK_DOWN: links.failures.resume,
+            Kind.LINK_UP: links.failures.resume,
             Kind.UNREACHABLE: outages.resume,
             Kind.REROUTED: reroutes.resume,
             Kind.LATENCY: self._pairs.resume,

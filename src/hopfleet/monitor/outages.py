@@ -15,6 +15,7 @@ from hopfleet.monitor.sentinels import Gate
 
 OTHER_VANTAGES, OTHER_PREFIXES = 3, 3  # that are traced too; the second for its class and origin
 LOOK_S, STEADY_S = 15.0, 20.0  # between looks for a return, and for which that must last
+ALL, SOME = "unreachable", "partly unreachable"
 
 
 class Outages:
@@ -23,18 +24,20 @@ class Outages:
     ) -> None:
         self._prober, self._baseline, self._random = gate.prober, gate.baseline, gate.random
         self._asker, self._samples, self._emit = asker, samples, emit
-        self._open: set[str] = set()
+        self._open: dict[str, Event] = {}
         self._within: dict[int, str] = {}  # by origin that is gone altogether: the subject
 
     def resume(self, event: Event) -> None:
         if answers := self._baseline.spots_for(event.witnesses):
-            self._open.add(event.subject)
+            self._open[event.subject] = event
             self._prober.tasks.spawn(self._await_return(event, answers))
 
     def covers(self, prefix: int) -> bool:
         return self._within.get(self._baseline.origin.item(prefix)) in self._open
 
-    async def confirm(self, first: Course, seen_at: float, link: Event | None) -> None:
+    async def confirm(
+        self, first: Course, normal_at: float, seen_at: float, link: Event | None
+    ) -> None:
         """`first` falls short, perhaps at a `link` that is down."""
         asker, baseline, spot = self._asker, self._baseline, first.spot
         spots = asker.from_elsewhere(spot, OTHER_VANTAGES)
@@ -61,10 +64,9 @@ class Outages:
         name = baseline.origin_name(spot.prefix)
         event = Event(
             kind=Kind.UNREACHABLE,
-            subject=f"reach {example.vantage if is_alone else name}"
-            + f" past {near}" * (not is_whole),
-            state="unreachable",
-            last_normal=0.0,
+            subject=f"reach {example.vantage if is_alone else name}",
+            state=ALL if share > 0.5 else SOME,
+            last_normal=normal_at,
             first_seen=seen_at,
             confirmed=self._prober.now,
             near=near,
@@ -80,9 +82,10 @@ class Outages:
         if link:  # all origins behind it make one event
             shared = {n: getattr(link, n) for n in ("near", "far", "paths", "vantages", "prefixes")}
             event = replace(event, subject=f"reach past {link.subject}", **shared)
-        if is_whole:
+        known = self._open.get(event.subject)
+        if is_whole or (known or event).state == ALL:
             self._within[baseline.origin.item(spot.prefix)] = event.subject
-        if event.subject not in self._open:
+        if not known or (is_whole and known.state == SOME):
             self._emit(event)
             self.resume(event)
 
@@ -96,17 +99,24 @@ class Outages:
         for spot in cycle(answers):
             await prober.sleep(LOOK_S)
             seen_at, result = prober.now, await asker.result(spot, answers[spot])
-            if result and result.responder and await self._whole([spot]):
+            if result and result.responder and await self._whole([spot], answers):
                 await prober.sleep(STEADY_S)
-                if whole := await self._whole(asker.present(answers)):
+                if whole := await self._whole(asker.present(answers), answers):
                     break
             gone_at = seen_at
-        self._open.remove(event.subject)
+        if self._open.get(event.subject) is not event:  # it has spread since
+            return
+        del self._open[event.subject]
         self._within = {k: subject for k, subject in self._within.items() if subject in self._open}
         self._emit(whole[0].sequel(event, Kind.REACHABLE, gone_at, seen_at, prober.now))
 
-    async def _whole(self, spots: list[Spot]) -> list[Course]:
-        """Those that get to the end, if most do."""
+    async def _whole(self, spots: list[Spot], answers: dict[Spot, Address]) -> list[Course]:
+        """Those that get to the end, if most do. A newer map may have that end too early."""
         courses = await self._asker.traces(spots)
-        whole = [each for each in courses if not each.falls_short]
+        whole = [
+            it
+            for it in courses
+            if it.arrives or it.top >= it.spot.hop or answers[it.spot] in it.hops.values()
+            if not it.falls_short
+        ]
         return whole if 2 * len(whole) > len(courses) else []

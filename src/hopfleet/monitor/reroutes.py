@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from hopfleet.core.addresses import Address, parse, text
 from hopfleet.core.events import Event, Kind
+from hopfleet.maps.arrays import NONE
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import Spot
 from hopfleet.monitor.courses import Course
@@ -64,7 +65,9 @@ class Reroutes:
     def is_news(self, course: Course) -> bool:
         """Whether it has left its pair's branches, other than as an event has said."""
         baseline, prefix = self._baseline, course.spot.prefix
-        return bool(course.strange and course.differing) and not any(
+        if not (course.strange and course.differing) or self._failures.takes_new_link(course):
+            return False
+        return not any(
             baseline.routing_class.item(prefix) in each.classes
             or (
                 each.origin == baseline.origin[prefix]
@@ -73,7 +76,9 @@ class Reroutes:
             for each in self._open.values()
         )
 
-    async def confirm(self, first: Course, seen_at: float, is_watched: bool) -> None:
+    async def confirm(
+        self, first: Course, normal_at: float, seen_at: float, is_watched: bool
+    ) -> None:
         asker, baseline = self._asker, self._baseline
         spot = first.spot.at(hop := first.differing[-1])
         if not await self._new_answer(spot, first.before[hop], FIRST_REPEATS):
@@ -107,7 +112,7 @@ class Reroutes:
             kind=Kind.REROUTED,
             subject=f"route {baseline.prefix_text(baseline.routing_class.item(spot.prefix))}",
             state="",
-            last_normal=0.0,
+            last_normal=normal_at,
             first_seen=seen_at,
             confirmed=self._prober.now,
             asn=baseline.asn(spot.prefix),
@@ -118,7 +123,10 @@ class Reroutes:
             example=example,
             witnesses=tuple(baseline.witness(*each) for each in answers.items()),
         )
-        self._emit(event := _parting(event, first, min(first.strange), hop))
+        shared = [
+            h for h, a in first.strange.items() if all(a in it.hops.values() for it in others)
+        ]
+        self._emit(event := _parting(event, first, min(shared or first.strange), hop))
         self.resume(event)
 
     def _classes(self, spots: Collection[Spot]) -> set[int]:
@@ -155,7 +163,7 @@ class Reroutes:
             await prober.sleep(CONVERGENCE_S)
             new = await self._new_answer(spot, last, FIRST_REPEATS)
             for course in await self._asker.traces([spot] if new else []):
-                passed = {*map(self._baseline.id, way.values())}
+                passed = {*map(self._baseline.id, way.values())} - {NONE}
                 if course.falls_short or course.hops.get(spot.hop) != new:
                     break
                 sequel = course.sequel(event, Kind.REROUTED, steady_at, seen_at, prober.now)

@@ -7,11 +7,11 @@ import numpy as np
 from hopfleet.core.addresses import Address
 from hopfleet.core.tasks import Turnstile
 from hopfleet.maps.arrays import NONE, Array
-from hopfleet.monitor import locating
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import Spot
 from hopfleet.monitor.courses import Course
 from hopfleet.monitor.links import Links
+from hopfleet.monitor.locating import CONVERGENCE_S
 from hopfleet.monitor.outages import Outages
 from hopfleet.monitor.reroutes import Reroutes
 from hopfleet.monitor.samples import Samples
@@ -82,15 +82,20 @@ class Routes:
             return
         self._held.add(origin)
         try:
-            await self._links.sweep(locating.on_most(course.wires, [course.listed]), seen_at)
-            await self._prober.until(seen_at + locating.CONVERGENCE_S)
+            losses = await self._links.sweep(course.wires.on(course.listed), seen_at)
+            await self._prober.until(seen_at + CONVERGENCE_S)
+            for explained in filter(None, [each.explained for each in losses]):
+                await explained
             if not (course := await self._changed(spot, expected, seen_at)):
                 return
+            times = max([each.last_normal for each in losses], default=0.0), seen_at
             if course.falls_short:
                 failure = self._links.failures.across(course.listed, seen_at)
-                await self._outages.confirm(course, seen_at, failure.event if failure else None)
+                await self._outages.confirm(
+                    course, *times, failure.event if failure and failure.is_cut else None
+                )
             else:
-                await self._reroutes.confirm(course, seen_at, is_watched)
+                await self._reroutes.confirm(course, *times, is_watched)
         finally:
             self._held.remove(origin)
 
@@ -98,11 +103,9 @@ class Routes:
         """Its course, if that has changed in a way that is not known yet."""
         await self._turnstile.enter(0)
         try:
-            if expected in (answers := await self._asker.repeat(spot, expected, 2)):
+            if expected in await self._asker.repeat(spot, expected, 2):
                 return None
             failure = self._links.failures.across(self._gate.baseline.listed(spot), seen_at)
-            if failure and answers and not failure.is_cut:
-                return None
             course = await self._asker.trace(spot)
         finally:
             self._turnstile.leave()

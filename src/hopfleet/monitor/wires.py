@@ -4,6 +4,7 @@ A wire is an upstream router and the address that answers after it. The map has 
 into that router, and all of them fail together.
 """
 
+from collections.abc import Collection
 from itertools import pairwise
 
 import numpy as np
@@ -33,6 +34,7 @@ class Wires:
         self._onward = distinct(ix.pair_key(self.upstream, self.far))
         self._next = distinct(ix.pair_key(links.near, links.far))
         ways_in = np.bincount(self.far, minlength=len(router))
+        self._starts = np.append(0, ways_in.cumsum())
         # Such an address is a loopback, an egress or on a LAN, so the hop before tells the wire.
         self.is_shared = ways_in[self.far] > 1
         self.witnesses = np.zeros((len(self), 2 * PLACES + 1), SPOT)
@@ -51,25 +53,32 @@ class Wires:
         return len(self.far)
 
     def into(self, address: int) -> range:
-        return range(*self.far.searchsorted(np.array([address, address + 1], self.far.dtype)))
+        return range(self._starts.item(address), self._starts.item(address + 1))
 
     def after(self, address: int) -> list[int]:
         """The addresses that follow its router."""
         return ix.partners(self._onward, int(self.baseline.router[address]))
+
+    def on(self, path: Collection[int]) -> set[int]:
+        """Those whose ends are among a path's addresses."""
+        routers = {*self.baseline.router[[*path]].tolist()}
+        into = (wire for address in path for wire in self.into(address))
+        return {it for it in into if not self.is_shared[it] or self.upstream.item(it) in routers}
 
     def joins(self, near: int, far: int) -> bool:
         """Whether the map has a link with these very addresses."""
         return far in ix.partners(self._next, near)
 
     def back(self, near: int, far: int) -> list[int]:
-        """The far addresses of a link's other direction. A subnet tells parallel links apart."""
+        """The wires of a link's other direction. A subnet tells parallel links apart."""
         if NONE in (near, far):
             return []
         address, identity = self.baseline.address, self.baseline.identity
         beside = [id for id in (far - 1, far + 1) if 0 <= id < len(identity) and self.into(id)]
         mates = [id for id in beside if share_a_link(address(id), address(far))]
         returning = [id for id in self.after(far) if identity[id] == identity[near]]
-        return mates or returning[: len(returning) == 1]
+        into = (wire for id in mates or returning[: len(returning) == 1] for wire in self.into(id))
+        return [it for it in into if mates or identity[self.near[it]] == identity[far]]
 
     def spots(self, wire: int) -> list[Spot]:
         return list(dict.fromkeys(spots_in(self.witnesses[wire])))

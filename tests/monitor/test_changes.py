@@ -1,0 +1,230 @@
+"""Drawn networks that change after their round, and the events that follow."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+
+from hopfleet.core.addresses import parse
+from hopfleet.core.job import Prefix
+from hopfleet.lab.emulator import Change, Kind, Transient
+from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.lab.emulator.tables import Fate, Hashed, Source
+from hopfleet.lab.simulator import Conditions, Incident, Mishap, simulate
+from hopfleet.lab.simulator.watch import Watch
+
+FOR_GOOD_S = 1e6
+
+
+class Scene:
+    """A drawing whose links can all fail, with its map."""
+
+    def __init__(self, drawing, directory, watched=(), down=None):
+        self.drawing, network = drawing, drawing.network()
+        network.edges["redundant"] = True
+        self.network = dataclasses.replace(network, failures=network.failures[:0])
+        self.job = dataclasses.replace(self.network.job(), watched=watched)
+        mapped = self.network.without_link(self.link(down)) if down else self.network
+        self.map = simulate(mapped, self.job, directory).map_dir
+
+    def watch(self, job=None, **options):
+        return Watch(self.network, job or self.job, self.map, **options)
+
+    def link(self, ends):
+        edges, (near, far) = self.network.edges, self.drawing.routers(ends)
+        return int(edges["link"][(edges["near"] == near) & (edges["far"] == far)][0])
+
+    def fail(self, ends, transient=None):
+        return Change(Kind.LINK_DOWN, self.link(ends), 0, transient, FOR_GOOD_S * bool(transient))
+
+    def mend(self, ends):
+        return Change(Kind.LINK_UP, self.link(ends))
+
+    def names(self, addresses):
+        routers = (each and self.network.router_of(parse(each)) for each in addresses)
+        return " ".join("*" if each is None else self.drawing.names[each] for each in routers)
+
+    def told(self, events):
+        return [f"{each.kind} {self.names([each.near, each.far])}" for each in events]
+
+
+def backbone(chain="core A B C", **shape):
+    return Drawing(**shape).link(chain).sites("C e# last#", count=3, targets=4)
+
+
+def with_spare(**traits):
+    drawing = backbone().reroute("A B", "A X B", FOR_GOOD_S)
+    for name, source in traits.items():
+        drawing.set(name, source=source)
+    return drawing
+
+
+def diamond():
+    return backbone("core A p|q B C").set("A p q B", echoes=True)
+
+
+@pytest.fixture(scope="module")
+def spare(tmp_path_factory):
+    return Scene(with_spare(), tmp_path_factory.mktemp("map"), watched=((0, 0),))
+
+
+FAILURES = {
+    "a way round": (with_spare, "A B"),
+    "loopbacks": (lambda: with_spare(A=Source.LOOPBACK, B=Source.LOOPBACK), "A B"),
+    "egress before": (lambda: with_spare(A=Source.TO_DESTINATION), "A B"),
+    "egress after": (lambda: with_spare(B=Source.TO_DESTINATION), "A B"),
+    "a parallel link": (lambda: backbone().widen("A B", 4), "A B"),
+    "a standby beside it": (lambda: backbone().reroute("A B C", "A X C", FOR_GOOD_S), "A B"),
+    "into a diamond": (diamond, "A p"),
+    "out of a diamond": (diamond, "p B"),
+    "toward one origin": (lambda: backbone().widen("C e0", 2), "C e0"),
+    "amid loss": (lambda: backbone(loss=0.05).widen("A B", 2), "A B"),
+}
+
+
+@pytest.mark.parametrize(("draw", "ends"), FAILURES.values(), ids=FAILURES)
+def test_a_failed_link_is_one_event_and_its_return_another(draw, ends, tmp_path):
+    scene = Scene(draw(), tmp_path)
+    watch = scene.watch()
+    watch.change(scene.fail(ends))
+    assert scene.told(watch.run(80)) == [f"link_down {ends}"]
+    watch.change(scene.mend(ends))
+    assert scene.told(watch.run(70)) == [f"link_up {ends}"]
+    assert not watch.routers.counters().tallies["drops"].any()
+
+
+def test_an_event_says_when_and_whom_and_shows_a_path(spare):
+    watch = spare.watch()
+    watch.run(20)
+    watch.change(spare.fail("A B"))
+    (event,) = watch.run(30)
+    assert 0 < event.last_normal < 20 < event.first_seen < event.confirmed
+    assert (event.paths, event.vantages, event.prefixes) == (36, 3, 12)
+    assert "A B" in spare.names(event.example.before)
+    assert "core A X B C" in spare.names(event.example.after)
+
+
+@pytest.mark.parametrize("transient", Transient)
+def test_a_link_without_a_way_round_cuts_its_origins_off_in_one_event(spare, transient):
+    watch = spare.watch()
+    watch.change(spare.fail("B C", transient))
+    assert spare.told(watch.run(120)) == ["link_down B C", "unreachable B C"]
+    assert not watch.routers.counters().tallies["drops"].any()
+
+
+def test_one_of_parallel_links_that_swallows_packets_is_named(tmp_path):
+    scene = Scene(backbone().widen("C e0", 2), tmp_path)
+    watch = scene.watch()
+    watch.change(scene.fail("C e0", Transient.BLACK_HOLE))
+    assert scene.told(watch.run(150)) == ["link_down C e0"]
+
+
+def test_an_origin_goes_and_returns(spare):
+    watch = spare.watch()
+    for kind in Kind.UNREACHABLE, Kind.REACHABLE:
+        watch.change(Change(kind, 1))
+        (event,) = watch.run(100)
+        assert (event.kind, event.asn, event.prefixes) == (kind, spare.job.targets.asn[4], 4)
+
+
+def test_a_flapping_link_is_damped(spare):
+    watch = spare.watch()
+    for _ in range(5):
+        for change in spare.fail("A B"), spare.mend("A B"):
+            watch.change(change)
+            watch.run(25)
+    watch.run(60)
+    assert spare.told(watch.events) == ["link_down A B", "link_up A B"] * 2
+    assert [each.flapping for each in watch.events] == [False, False, True, True]
+
+
+def test_a_successor_neither_repeats_a_failure_nor_misses_its_end(spare):
+    crashes = tuple(Incident(at_s, Mishap.CRASH, "shard") for at_s in (30, 89))
+    watch = spare.watch(conditions=Conditions(incidents=crashes))
+    watch.change(spare.fail("A B"))
+    watch.run(90)
+    watch.change(spare.mend("A B"))
+    watch.run(30)
+    assert spare.told(watch.events) == ["link_down A B", "link_up A B"]
+
+
+def test_a_link_returns_after_a_map_that_lacks_it(spare, tmp_path):
+    first = spare.watch()
+    first.change(spare.fail("A B"))
+    watch = Scene(with_spare(), tmp_path, down="A B").watch(events=tuple(first.run(30)))
+    watch.change(spare.fail("A B"))
+    assert not watch.run(40)
+    watch.change(spare.mend("A B"))
+    assert spare.told(watch.run(90)) == ["link_up A B"]
+
+
+def test_a_new_link_is_no_failure_of_those_that_it_relieves(tmp_path):
+    scene = Scene(with_spare().set("X B", echoes=True), tmp_path, down="A B")
+    assert scene.told(scene.watch().run(90)) == ["link_up A B"]
+
+
+@pytest.mark.parametrize("ends", ["gw0 up0", "up0 core"])
+def test_a_vantages_own_outage_is_no_event(spare, ends):
+    watch = spare.watch()
+    watch.change(spare.fail(ends, Transient.BLACK_HOLE))
+    assert not watch.run(130)
+    assert not watch.readings[-1].reached
+
+
+def test_dead_agents_are_no_event_and_the_others_take_over(spare):
+    deaths = tuple(Incident(1, Mishap.CRASH, "agent", n, FOR_GOOD_S) for n in (0, 1))
+    watch = spare.watch(conditions=Conditions(incidents=deaths))
+    assert not watch.run(70)
+    watch.change(spare.fail("A B"))
+    assert spare.told(watch.run(60)) == ["link_down A B"]
+
+
+def test_a_blackout_is_no_event(spare):
+    shape = spare.network.shape.changed(["blackout_at_s=5", "blackout_s=70"])
+    assert not Watch(dataclasses.replace(spare.network, shape=shape), spare.job, spare.map).run(140)
+
+
+@pytest.mark.parametrize("fate", [Fate.ANSWERS, Fate.DARK, Fate.UNREACHABLE, Fate.LOOP])
+def test_a_rate_limit_is_no_event(fate, tmp_path):
+    drawing = Drawing().link("core A B C").sites("C e# last#", 2, 3, [fate])
+    scene = Scene(drawing, tmp_path)
+    scene.network.routers[["rate", "burst"]][drawing.routers("B last0")] = 0.02, 1
+    assert not scene.watch().run(130)
+
+
+def test_a_per_packet_balancer_is_no_event(tmp_path):
+    drawing = backbone("core A p|q B C").link("A r s B").set("A", hashed=Hashed.PACKET)
+    assert not Scene(drawing, tmp_path, watched=((0, 0),)).watch().run(300)
+
+
+def test_a_watched_pair_is_read_each_minute(spare):
+    watch = spare.watch()
+    watch.run(125)
+    assert [(it.reached, it.as_mapped) for it in watch.readings] == [(True, True)] * 2
+    watch.change(spare.fail("A B"))
+    assert len(watch.run(70)) == 1
+    assert spare.names(watch.readings[-1].hops) == "gw0 up0 core A X B C e0 last0"
+    assert (watch.readings[-1].reached, watch.readings[-1].as_mapped) == (True, False)
+
+
+def test_a_watched_pair_that_slows_down_is_an_event(spare):
+    edges = spare.network.edges.copy()
+    edges["delay_s"][is_slow := edges["link"] == spare.link("e0 last0")] += 0.03
+    watch = Watch(dataclasses.replace(spare.network, edges=edges), spare.job, spare.map)
+    (event,) = watch.run(130)
+    assert (event.kind, event.vantage) == ("latency", "v000")
+    assert 45 < event.rtt_after_ms - event.rtt_before_ms < 70
+    edges["delay_s"][is_slow] -= 0.03
+    assert [(it.kind, it.state) for it in watch.run(130)] == [("latency", "")]
+
+
+def test_what_the_job_no_longer_allows_is_not_probed(spare):
+    targets = spare.job.targets
+    address = targets.address.copy()
+    address[4:8, 8] = 1
+    blocked = (Prefix(bytes(targets.network[0]), 32),)
+    moved = dataclasses.replace(targets, address=address)
+    watch = spare.watch(dataclasses.replace(spare.job, blocklist=blocked, targets=moved))
+    assert not watch.run(70)
+    asked = np.isin(spare.drawing.routers("last#"), watch.routers.counters().tallies["router"])
+    assert asked.tolist() == [False, False, True]
