@@ -63,6 +63,7 @@ class Joining(msgspec.Struct):
 class Briefing(msgspec.Struct):
     replica: str
     directory: Directory | None  # for the worker's relay, if this replica knows it
+    pool: int | None = None  # of its `Machine`
 
 
 class WorkerReport(msgspec.Struct, kw_only=True):

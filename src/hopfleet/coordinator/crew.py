@@ -62,7 +62,8 @@ class Crew:
         self._view, self._find = view, find
         self._workers: dict[str, _Worker] = {}
         self._clock = asyncio.get_running_loop().time
-        room = REPLICA_SHARE * this_machine().room * len(view.config.replicas)
+        self._machine = this_machine()
+        room = REPLICA_SHARE * self._machine.room * len(view.config.replicas)
         self._replicas = Host(REPLICAS, room)
 
     def mount(self, server: Server) -> None:
@@ -181,7 +182,7 @@ class Crew:
                     directory = self._find()
                 if directory != told or self._clock() >= due_at:
                     told, due_at = directory, self._clock() + CALL_S
-                    word = calls.Briefing(self._view.replica, directory)
+                    word = calls.Briefing(self._view.replica, directory, self._machine.pool)
                     try:
                         worker.report = await worker.client.call(calls.BRIEF, word, ANSWER_S)
                         worker.answered_at = self._clock()

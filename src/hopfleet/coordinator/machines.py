@@ -3,6 +3,7 @@
 import asyncio
 import os
 import time
+import zlib
 from collections import deque
 from collections.abc import Callable, Iterable
 from contextlib import suppress
@@ -24,6 +25,7 @@ FIRST_REST_S, LONGEST_REST_S = 30.0, 1800.0
 class Machine(msgspec.Struct, frozen=True):
     cores: Annotated[int, msgspec.Meta(ge=1)]
     memory_bytes: int
+    pool: int = 0  # the same for processes that compete for the same cores on equal terms
 
     @property
     def room(self) -> float:
@@ -32,7 +34,12 @@ class Machine(msgspec.Struct, frozen=True):
 
 
 def this_machine(cores: int | None = None) -> Machine:
-    return Machine(cores or len(os.sched_getaffinity(0)), psutil.virtual_memory().total)
+    allowed = sorted(os.sched_getaffinity(0))
+    terms = [
+        Path(f"/proc/{each}").read_text() for each in ("sys/kernel/random/boot_id", "self/cgroup")
+    ]
+    pool = zlib.crc32(f"{terms} {allowed} {os.nice(0)}".encode())
+    return Machine(cores or len(allowed), psutil.virtual_memory().total, pool)
 
 
 class Speedometer:
@@ -41,6 +48,7 @@ class Speedometer:
 
     def __init__(self, machine: Machine, pids: Callable[[], list[int]]) -> None:
         self.speed = 1.0
+        self.heeds_waits = True  # for a core, which is no use where every machine is this one
         self._machine, self._pids = machine, pids
         self._samples = deque([1.0] * SAMPLES, SAMPLES)
         self._rest_s, self._slow_at = FIRST_REST_S, -LONGEST_REST_S
@@ -48,13 +56,15 @@ class Speedometer:
     async def run(self) -> NoReturn:
         clock = asyncio.get_running_loop().time
         while True:
-            began, before, lost_s = clock(), _waits(self._pids()), 0.0
+            began, before, lost_s = clock(), _waits([os.getpid(), *self._pids()]), 0.0
             while (asleep_at := clock()) < began + SAMPLE_S:
                 worked = time.process_time()
                 await asyncio.sleep(PULSE_S)
                 lost_s += max(0.0, clock() - asleep_at - PULSE_S - (time.process_time() - worked))
-            lost_s = max([lost_s, *(s - before[pid] for pid, s in _waits(before).items())])
-            crowding = max(1.0, len(before) / self._machine.cores)
+            waits = {pid: wait_s - before[pid] for pid, wait_s in _waits(before).items()}
+            lost_s -= waits.pop(os.getpid(), 0.0)
+            lost_s = max([lost_s, *waits.values()]) if self.heeds_waits else lost_s
+            crowding = max(1.0, len(waits) / self._machine.cores)
             self.note(crowding * (1 - lost_s / (clock() - began)), clock())
 
     def note(self, sample: float, now: float) -> None:

@@ -85,6 +85,7 @@ class _Outpost:
         is_heeded = briefing.replica == self._briefing.replica or not self._is_briefed()
         if briefing.directory and is_heeded:
             self._briefing, self._briefed_at = briefing, self._clock()
+        self._speedometer.heeds_waits &= briefing.pool != self._machine.pool
         return calls.WorkerReport(
             name=self._me.name,
             address=self._me.address,

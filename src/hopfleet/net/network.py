@@ -3,6 +3,7 @@
 import asyncio
 import asyncio.sslproto
 import ipaddress
+import os
 import socket
 import ssl
 import struct
@@ -16,6 +17,7 @@ from hopfleet.core.errors import InputError
 from hopfleet.net.identity import SERVER_NAME, Peer
 
 LOOPBACK = "127.0.0.1"
+LISTEN_VARIABLE = "HOPFLEET_LISTEN"  # the address to bind, where that is not the one that is called
 BACKLOG = 2048  # every agent may connect at once
 CONNECT_S = 10.0
 # A peer that has accepted is alive, or the connection ends by itself. If it is only busy, starting
@@ -54,6 +56,7 @@ def listen_host(host: str) -> str:
 
     Debian and others map a machine's own name to loopback, which is not what it means elsewhere.
     """
+    host = os.environ.get(LISTEN_VARIABLE, host) if not is_loopback(host) else host
     with suppress(ValueError):
         return str(ipaddress.ip_address(host))
     found = socket.getaddrinfo(host, None, type=socket.SOCK_STREAM)

@@ -4,7 +4,7 @@ import atexit
 import socket
 
 from hopfleet.core.errors import InputError
-from hopfleet.net.network import LOOPBACK, join_address, split_address
+from hopfleet.net.network import LOOPBACK, join_address, listen_host, split_address
 
 
 def reserve(address: str) -> socket.socket:
@@ -12,7 +12,10 @@ def reserve(address: str) -> socket.socket:
 
     Raise OSError if something is listening there already.
     """
-    family, *_, place = socket.getaddrinfo(*split_address(address), type=socket.SOCK_STREAM)[0]
+    host, port = split_address(address)
+    family, *_, place = socket.getaddrinfo(
+        listen_host(host) or host, port, type=socket.SOCK_STREAM
+    )[0]
     held = socket.socket(family)
     held.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
     try:
