@@ -25,6 +25,8 @@ typedef struct {
     Stretches *stretches;
     PyObject *next, *onward; /* the tree's; `onward` is None unless it has a base */
     Precedents precedents;
+    PyObject *last; /* LastTree.links, or None */
+    double trust;
     double bearable;         /* the doubt that is worth a probe at an idle router */
     int first;               /* the start's hop */
     Node *back;              /* before the start */
@@ -42,10 +44,10 @@ static Table places; /* in a layer */
 static int read_question(PyObject *args, Question *q) {
     PyObject *columns, *asked, *hop, *shown;
     Step start = {.weight = 1, .parent = NONE, .rivals = NONE};
-    if (!PyArg_ParseTuple(args, "O!O!OSdO!iO&O&OO!", &StretchesType, &q->stretches, &PyDict_Type,
-                          &q->next, &q->onward, &columns, &q->bearable, NodeType, &start.node,
-                          &q->first, optional_arc, &start.arc, optional_arc, &start.earlier,
-                          &q->back, &PyDict_Type, &asked))
+    if (!PyArg_ParseTuple(args, "O!O!OSOddO!iO&O&OO!", &StretchesType, &q->stretches, &PyDict_Type,
+                          &q->next, &q->onward, &columns, &q->last, &q->trust, &q->bearable,
+                          NodeType, &start.node, &q->first, optional_arc, &start.arc, optional_arc,
+                          &start.earlier, &q->back, &PyDict_Type, &asked))
         return 0;
     q->precedents = (Precedents){(const uint16_t *)PyBytes_AS_STRING(columns),
                                  PyBytes_GET_SIZE(columns) / sizeof(uint16_t)};
@@ -94,7 +96,7 @@ static int heaviest(const Question *q, int hop, int most, int best[MOST_RANKED +
 
 static const Outlook *outlook_of(const Question *q, const Step *step) {
     const Outlook *usual = outlook_at(q->stretches, step->node, step->arc, step->earlier);
-    return with_votes(usual, step->node, q->precedents);
+    return with_last(with_votes(usual, step->node, q->precedents), step->node, q->last, q->trust);
 }
 
 /* Ask memory for these steps' outlooks all at once, one pointer deeper in each pass. */

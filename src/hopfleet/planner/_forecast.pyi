@@ -3,13 +3,15 @@ from typing import Self, TypeAlias
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import Chances
-from hopfleet.planner.graph import Arc, Interface, Node
+from hopfleet.planner.graph import Arc, Interface, Link, Node
 
 Question: TypeAlias = tuple[
     Outlooks,
     dict[Node, list[Arc]],  # the tree's next hops
     Callable[[Node], list[Arc] | None] | None,  # where to ask for those that it lacks
     bytes,  # its precedents
+    dict[Node, list[Link]] | None,  # its steps in the last map
+    float,  # the chance that each still holds
     float,  # the doubt that is worth a probe
     Node,  # the start
     int,  # its hop

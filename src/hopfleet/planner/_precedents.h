@@ -6,6 +6,12 @@ typedef struct {
     Py_ssize_t count;
 } Precedents;
 
+/* Among those from `first` to the free `place`, so that the likeliest stay first. */
+static void insert(Way *first, Way *place, Way way) {
+    for (; place > first && place[-1].chance < way.chance; place--) *place = place[-1];
+    *place = way;
+}
+
 /* `usual`, moved toward the arcs that the nearest precedents took. It stays until the next call. */
 static const Outlook *with_votes(const Outlook *usual, Node *node, Precedents precedents) {
     static Outlook voted;
@@ -24,11 +30,32 @@ static const Outlook *with_votes(const Outlook *usual, Node *node, Precedents pr
         Way way = usual->ways[i];
         way.chance = usual_votes * way.chance + votes[way.number], total += votes[way.number];
         Way *place = PUSH(ways);
-        for (; place > ways.at && place[-1].chance < way.chance; place--) *place = place[-1];
-        *place = way;
+        insert(ways.at, place, way);
     }
     voted = (Outlook){.ways = ways.at, .width = ways.count};
     for (int i = 0; i < ways.count; i++) voted.likely += (ways.at[i].chance /= total) >= LEAST_WEIGHT;
     voted.doubt = doubt_about(&voted, ways.at[0].arc);
     return &voted;
+}
+
+/* `usual`, moved toward the steps that the tree had in the last map. See last_trees.py. */
+static const Outlook *with_last(const Outlook *usual, Node *node, PyObject *last, double trust) {
+    static Outlook moved;
+    static ARRAY(Way) ways;
+    PyObject *links = trust && usual->width ? PyDict_GetItem(last, node) : NULL;
+    if (!links) return usual;
+    Py_ssize_t steps = PyList_GET_SIZE(links);
+    ways.count = moved.likely = 0;
+    for (int i = 0; i < usual->width; i++) {
+        Way way = usual->ways[i];
+        way.chance *= 1 - trust;
+        for (int k = 0; k < steps; k++)
+            if (OF(PyList_GET_ITEM(links, k), Link_arc) == way.arc) way.chance += trust / steps;
+        moved.likely += way.chance >= LEAST_WEIGHT;
+        Way *place = PUSH(ways);
+        insert(ways.at, place, way);
+    }
+    moved.ways = ways.at, moved.width = ways.count;
+    moved.doubt = doubt_about(&moved, ways.at[0].arc);
+    return &moved;
 }

@@ -68,6 +68,8 @@ class Forecast:
             tree.next,
             tree.onward if tree.base else None,
             tree.precedents,
+            tree.last.links if tree.last else None,
+            tree.last.trust if tree.last else 0.0,
             tree.destination.doubt,
             start.node,
             start.hop,

@@ -109,6 +109,7 @@ def _last_arcs(tree: Tree, count: int) -> Iterator[Arc]:
 
 async def graft(tracer: Tracer, tail: Tree, border: Border) -> None:
     """Walk to the tail's last hop from each door."""
+    await tracer.recall(tail)
     for _ in range(constants.TRIES):
         doors = border.doors()
         if doors is tail.doors or not doors:

@@ -5,12 +5,16 @@ from collections.abc import Callable, Container, Iterator, Sequence
 from itertools import count
 
 from hopfleet.core.findings import Findings
+from hopfleet.core.job import Job
 from hopfleet.core.tasks import Group, Turnstile
 from hopfleet.planner import constants
 from hopfleet.planner.absentees import Absentees
 from hopfleet.planner.backlog import Backlog
 from hopfleet.planner.census import Census
+from hopfleet.planner.last_map import LastMap
+from hopfleet.planner.last_trees import LastTrees
 from hopfleet.planner.origin import Crew, Origin
+from hopfleet.planner.passages import Passages
 from hopfleet.planner.probing import Row
 from hopfleet.planner.spanning import Spanning
 from hopfleet.planner.spines import Spines
@@ -40,6 +44,12 @@ class Mapper:
         self._count = self._sorted = self._done = 0  # blocks
         self._blocks = Group(tracer.tasks)
         self._open = Turnstile(tracer.tasks, tracer.at_once)  # their trees fill the memory
+
+    def recall(self, last: LastMap, job: Job, prefixes: list[int]) -> None:
+        """Begin with the last map's links toward these, and let its trees forecast the new ones."""
+        tracer = self.tracer
+        linked = tracer.tasks.spawn(Passages(tracer, last, job, prefixes).prove())
+        tracer.last_trees = LastTrees(last, tracer.graph, linked)
 
     def start(self, blocks: list[list[int]], then: Callable[[list[int]], None]) -> None:
         """`then` hears of each block when its trees are written."""

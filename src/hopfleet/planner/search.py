@@ -39,6 +39,7 @@ class _Tally(Aim):
     passed: int = 0  # flows, whatever they were sent for
     pending: int = 0
     lacks: set[Interface] = field(default_factory=set)  # next hops that it is thought to have
+    recalled: bool = False  # it lacks next hops that it had in the last map
     lacks_since: int = 0  # so many had passed
 
 
@@ -202,6 +203,16 @@ class Search:
                 worth = effort.worth_for_paths(
                     tree, arc, each * tree.passing(node, passing).bit_count()
                 )
+            if (lacking := self._lacking(node)) is not None:
+                node.searches += stretch not in searched
+                searched.update((own, stretch))
+                key = lacking and self._tracer.claim(stretch, *sorted(map(key_of, lacking)))
+                if key or (lacking and effort.flows_worth([arc], worth)):
+                    tally = tallies[node] = tallies.get(node) or self._tally(arc.links[0].near)
+                    tally.recalled = True
+                    claimed += [key] if key else []
+                    wanted[node] = None
+                continue
             is_first = is_new or (stretch not in searched and self._flows(node, effort.CARE) >= 1)
             if is_first or effort.flows_worth([arc], worth):
                 tally = tallies[node] = tallies.get(node) or self._tally(arc.links[0].near)
@@ -217,6 +228,10 @@ class Search:
         for node in wanted:
             self._start(tallies[node], is_served=True)
 
+    def _lacking(self, node: Node) -> set[Address] | None:
+        last, arcs = self._tree.last, self._tree.next.get(node)
+        return last.lacking(arcs) if last and arcs else None
+
     def _start(self, tally: _Tally, *, is_served: bool) -> None:
         if not tally.is_running:
             tally.is_running = True
@@ -225,6 +240,8 @@ class Search:
     def _look_for(self, arc: Arc, fars: list[Interface]) -> None:
         """Search an arc's near router for those that it is not yet known to lead to."""
         tracer, near = self._tracer, arc.near
+        if self._lacking(near) is not None:
+            return
         unpaired = [far for far in fars if not _leads_to(near, far)]
         name = near.own_key, len(near.interfaces)  # a node that was parted is searched anew
         if keys := [key for k in unpaired if (key := tracer.claim(key_of(k.address), *name))]:
@@ -260,6 +277,9 @@ class Search:
         if unpaired := sum([not _leads_to(node, far) for far in tally.lacks]):
             due = tally.lacks_since + flows_needed(width(arcs) + unpaired, effort.MISS / tally.care)
             lacking = max(lacking, due - tally.passed)
+        if tally.recalled and (unmet := len(self._lacking(node) or ())):
+            most = flows_needed(links := width(arcs) + unmet, effort.MISS) / unmet * thrift
+            lacking = max(lacking, min(most - tally.passed, links / unmet))
         return lacking - tally.pending
 
     def _around(self, node: Node) -> list[Node]:

@@ -31,6 +31,7 @@ class Spanning:
         """Each vantage that gets through becomes one of the tree's doors. `mostly` is resolved when
         only stragglers are left."""
         tracer, walks = self._tracer, self._walks
+        await tracer.recall(tree)
         tracer.forecast.trees += not tree.doors
         waiting, group = tracer.random.sample(vantages, len(vantages)), Group(tracer.tasks)
         # Those without an agent go last, so that nobody waits for them.

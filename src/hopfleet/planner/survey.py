@@ -15,12 +15,10 @@ from hopfleet.core.job import Job
 from hopfleet.core.tasks import Work
 from hopfleet.maps.arrays import to_numpy
 from hopfleet.maps.hops import outdated_ids
-from hopfleet.maps.reader import Map
 from hopfleet.planner import constants
 from hopfleet.planner.backlog import Backlog
 from hopfleet.planner.blocks import blocks_of
 from hopfleet.planner.census import Census
-from hopfleet.planner.encore import Encore
 from hopfleet.planner.ledger import Ledger
 from hopfleet.planner.mapper import Mapper
 from hopfleet.planner.probing import Prober, Progress, Row
@@ -50,7 +48,7 @@ class Survey:
         saved: Findings,
         previous: Path | None,
     ) -> None:
-        self._prober, self._job, self._previous = prober, job, previous
+        self._prober, self._job = prober, job
         self._new_tracer = partial(Tracer, prober, job, random, index)
         self._identities: dict[Address, Address] = {}
         blocks: list[list[int]] = [block.tolist() for block in blocks_of(job, index)]
@@ -113,13 +111,13 @@ class Survey:
         def note_origin(prefixes: list[int]) -> None:
             self._block_of.update(dict.fromkeys(prefixes, prefixes[0]))
 
+        if self.census.last:
+            mapper.recall(self.census.last, self._job, list(self._block_of))
         start = partial(mapper.start, then=note_origin)
         regrouping = self.census.regroup(self._mixed, mapper.tracer.at_once, start)
         mapping = mapper.work_off(self._backlog, note_origin)
         await self._prober.tasks.gather([mapping, regrouping, self._backlog.offer()])
         await mapper.finish()
-        if self._previous:
-            await Encore(mapper.tracer, Map(self._previous), self._job, self._block_of).run()
 
     def _let_go(self, block: list[int]) -> None:
         for prefix in block:

@@ -17,6 +17,7 @@ from hopfleet.planner.census.vantages import Vantages
 from hopfleet.planner.counts import Counts
 from hopfleet.planner.forecast import Forecast
 from hopfleet.planner.graph import Arc, Graph, Interface, Link, Node
+from hopfleet.planner.last_trees import LastTrees
 from hopfleet.planner.probing import Flow, Flows, Footprint, Prober, Unsent
 from hopfleet.planner.proving import Pair, Proving, router_of
 from hopfleet.planner.stretches import Stretches
@@ -58,6 +59,7 @@ class Tracer:
         self.counts = Counts(prober, self.graph, shard)
         self.stretches = Stretches(self.graph.end.node)
         self.forecast = Forecast(self.stretches)
+        self.last_trees: LastTrees | None = None
         self.searched: set[int] = set()  # the keys of searches that are done, or under way here
         self._stands_in: dict[Address | None, bool] = {}
         self.far_sighted: set[int] = set()  # vantages that have seen past their own routers
@@ -206,12 +208,19 @@ class Tracer:
             allowance.charge(step, reply.identity)
         return reply
 
+    async def recall(self, tree: Tree) -> None:
+        """Give it the last map's as its forecast. That waits for the last map's links."""
+        if self.last_trees and not tree.last:
+            tree.last = await self.last_trees.toward(tree.prefix, is_tail=bool(tree.base))
+
     def grow(self, tree: Tree, link: Link, evidence: Evidence) -> bool:
         """Add a step to a tree, and say whether its arc is new there."""
         arc = link.arc
         arc.near.trees += not tree.base and arc.near not in tree.next
         is_new = tree.add(link, evidence)
         if evidence is Evidence.MEASURED:
+            if is_new and tree.last and arc.near.before and arc.far.before:
+                tree.last.compare(link)
             tree.answered.add(link.far)
             link.cross()
             for other in tree.next[arc.near]:

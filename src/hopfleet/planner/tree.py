@@ -12,6 +12,7 @@ from hopfleet.core.findings import Ending
 from hopfleet.planner import constants
 from hopfleet.planner.allowance import Allowance
 from hopfleet.planner.graph import Arc, Graph, Interface, Link, Node
+from hopfleet.planner.last_trees import LastTree
 
 Place: TypeAlias = tuple[int, int]  # a vantage, and a hop at which its flows may pass
 
@@ -90,6 +91,7 @@ class Tree:
         self.strays = Counter[tuple[int, int, Interface | None]]()  # by place and reply
         self.answered: set[Interface] = set()
         self.precedents = b""  # the earlier trees that are most like it; see precedents.py
+        self.last: LastTree | None = None  # the last map's
         self.revisions = 0  # of its spines
         self.mendings = 0  # walks that have gone on along its doubted steps
         self._graph = graph
