@@ -1,0 +1,1 @@
+"""How deep rounds draw on routers' buckets."""
