@@ -26,7 +26,7 @@ def kind_of(account):
     if not isinstance(account, Router):
         return getattr(account, "kind", type(account).__name__)
     if account.is_shadow:
-        return "shadow"
+        return "trial" if account.is_trial else "shadow"
     if len(account.identity) < 16:
         return "newcomers"
     if account.rate < account.pace.budget.rate:

@@ -86,7 +86,8 @@ def rounds(case, seed, options, recorder, scratch):
 def report(name, run, recorder, options, is_audited):
     draws, overruns = recorder.draws(), len(run.counters.overruns)
     counts = np.bincount([min(int(depth), 10) for depth, _ in draws])[3:].tolist()
-    line = f"{name}: {run.round_s:.0f} s, {run.counters.probes:,} probes, draws {counts}"
+    line = f"{name}: {run.round_s:.0f} s (95% by {recorder.bulk_s():.0f}), "
+    line += f"{run.counters.probes:,} probes, draws {counts}"
     line += f", peak {run.counters.tallies['peak'].max()}"
     if is_audited:
         load, pacing = run.score.load, run.score.pacing

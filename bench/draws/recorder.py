@@ -61,6 +61,11 @@ class Recorder:
     def _number(self, name):
         return self._numbers.setdefault(name, len(self._numbers))
 
+    def bulk_s(self):
+        """By when 95% of the requests had come. A round's end depends more on luck."""
+        times = np.frombuffer(self._rows)[FIELDS.index("at") :: len(FIELDS)]
+        return np.quantile(times, 0.95) - times.min()
+
     def draws(self, least=3):
         """Each time that a bucket of 100 a second sank so low: by how much, and the requests."""
         rows = np.frombuffer(self._rows, [(name, "f8") for name in FIELDS])
@@ -72,7 +77,7 @@ class Recorder:
             while (depth := depths.max()) > least:
                 since = own["at"][depths.argmax()] - own["at"]
                 found.append((depth, own[(since >= 0) & (since < EPISODE_S)]))
-                depths[abs(since) < 1] = 0
+                depths[abs(since) < 1 + depth / 50] = 0
         return sorted(found, key=lambda draw: -draw[0])
 
     def describe(self, depth, rows, in_full=False):

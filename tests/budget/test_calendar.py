@@ -434,7 +434,7 @@ def test_a_halted_shard_trusts_only_slots_that_were_made_after_its_answers_were_
     for turn in range(9):
         booker.ask([], 0.0, now := turn * TICK_S, eager=True)
         if turn == 5:  # while that Booking is under way
-            booker.halt()
+            booker.halt(until=0)
         booker.accept(Slots(1, now, True), now)
         halted += [turn] * booker.is_halted
     assert halted == [5, 6]

@@ -9,7 +9,6 @@ from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Source
 from hopfleet.lab.simulator import simulate
 from tests.budget.test_overruns import overrun, tally
-from tests.support.known import known_issue
 
 EGRESS, LOOPBACK = Source.TO_DESTINATION, Source.LOOPBACK
 HUBS = {
@@ -66,7 +65,6 @@ def test_its_customers_send_packets_back_to_an_address_for_each(tmp_path):
     assert not overrun(drawing, run)
 
 
-@known_issue("an unlisted router with many ways in")
 def test_a_last_hop_that_each_origin_enters_by_a_chain_of_its_own(tmp_path):
     drawing = Drawing(12)
     for site in range(80):

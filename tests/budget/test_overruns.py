@@ -131,7 +131,7 @@ def test_an_overrun_after_a_route_change_ends_with_the_first_replies(play):
     assert (overruns["last_overrun_s"] - overruns["first_overrun_s"] < 1.5).all()
 
 
-@pytest.mark.parametrize("at_s", [8, 14, 20])
+@pytest.mark.parametrize("at_s", [8, 14, 20, 45, 60])
 def test_a_route_change_overruns_only_by_the_probes_under_way(play, at_s):
     load = play(with_a_detour(at_s), limit_s=at_s + 10, conditions=WIDE_AREA).score.load
     assert load.overruns == 0 and load.drops_at_changes < 100

@@ -39,7 +39,7 @@ def test_repeats_of_a_silence_share_a_whole_slot():
     outlook, request = Outlook(Drawing().sites("core edge").network().job(), Gauges(8)), Request()
     request.hop_limit, request.flags, request.footprint = 6, 0, ((None, 0.9),)
     booked = []
-    for vantage in 0, 0, 1:
+    for vantage in 0, 1, 0, 0, 1:
         request.flow = Flow(vantage, Method.UDP, TARGET, 0)
         booked.append({a for a, chance in outlook.chances(request)[0] if chance == -1})
-    assert booked[0] == booked[1] != booked[2]
+    assert booked[2] and booked[2] == booked[3] != booked[4]

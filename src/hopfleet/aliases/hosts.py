@@ -42,6 +42,8 @@ class Standing(NamedTuple):
     is_settled: bool = False  # and none of those may be its router
     is_whole: bool = False  # no other piece of its router can stay unnoticed
     is_lodger: bool = False  # a last hop with nothing in common with its host but the place
+    may_be_egress: bool = False
+    is_adrift: bool = False  # a last hop without Echoes, whose place depends on the way there
 
 
 class Hosts:
@@ -148,7 +150,10 @@ class Hosts:
         leads_on = any(map(self._steps.after.get, columns))
         is_located = position.is_comparable or weight * (1 + leads_on) >= LOCATED_REPLIES
         is_settled = is_whole or (position.is_echoed and is_alone)
-        return host, Standing(position.seen_by, is_located, is_settled, is_whole, is_lodger)
+        is_dead_end = self._is_dead_end(columns)
+        may_be_egress = not is_dead_end and identities.may_be_egresses(identity)
+        kind = is_lodger, may_be_egress, is_dead_end and not position.is_echoed
+        return host, Standing(position.seen_by, is_located, is_settled, is_whole, *kind)
 
     def _may_lodge(self, identity: Address, position: Position, host: Address) -> bool:
         """A site's last hops lead nowhere but back, follow few routers and have vantages in common.
@@ -234,10 +239,14 @@ class Hosts:
         if weight < LINKED_REPLIES or identities.has_aliases(identity):
             return weight >= LINKED_REPLIES
         columns = self._columns_of(identity)
-        onward, before = self._onward(columns), {k for c in columns for k in self._steps.before[c]}
-        if not identities.leads_on(identity) or before.issuperset(onward):  # or only round a loop
+        if not identities.leads_on(identity) or self._is_dead_end(columns):
             return weight >= EXPLORED_REPLIES
-        return weight >= LINKED_REPLIES * len(onward)
+        return weight >= LINKED_REPLIES * len(self._onward(columns))
+
+    def _is_dead_end(self, columns: list[int]) -> bool:
+        """It leads nowhere, or only round a loop."""
+        before = {near for far in columns for near in self._steps.before[far]}
+        return before.issuperset(self._onward(columns))
 
     def _onward(self, columns: list[int]) -> list[int]:
         onward = {far: None for near in columns for far in self._steps.after[near]}

@@ -23,7 +23,7 @@ enum {
     MOST_BOUNCES = 64
 };
 enum { MOST_SENT = 1 << 18, MOST_SILENT = 1 << 15, MOST_LOGGED = 1 << 21 };
-enum { LIVE = 1, ALIAS = 2, ECHO = 8 };
+enum { LIVE = 1, ALIAS = 2, ECHO = 8, SEEKING = 16, DIVERTED = 64 };
 enum { COPY = -2, ECHOED = -3 };
 
 typedef struct {
@@ -56,7 +56,8 @@ typedef struct {
 typedef struct {
     Timeline line;
     double slot_s, allowance_s, theta, growth, copies;
-    char limited, frail, is_placed, is_shadow, is_unsettled; /* of a router, like all that follows */
+    char limited, frail, is_placed, is_shadow, is_trial; /* of a router, like all that follows */
+    char is_unsettled, is_adrift;
     unsigned char nearest;                     /* the lowest hop limit that has expired there */
     PyObject *family, *block;
     Interface *head;
@@ -111,7 +112,7 @@ typedef struct {
 } Index;
 
 typedef struct {
-    PyObject_HEAD PyObject *interfaces, *hops, *gates, *to_serve, *to_review, *watched;
+    PyObject_HEAD PyObject *interfaces, *hops, *detour, *gates, *to_serve, *to_review, *watched;
     double first_rate, memory_s, window_s, hop_spacing_s;
     double scouting, tightness, frail_slot_s, until, answering, order;
     long long serial, logged, swept;

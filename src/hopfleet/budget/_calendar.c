@@ -214,8 +214,12 @@ static void pay_for(const Clerk *clerk, Account *router, const Claim *claim, dou
     double unpaid = claim && is_booked_at(claim, router) ? 1 - chance : 1;
     double rush = claim && unpaid ? add_to_rush(router, claim->arrival, unpaid) : 0;
     int is_rush = rush > RUSH_PART * router->room && !router->is_shadow;
-    if (is_rush && !router->limited) /* no whole stream waits for a learned limit */
-        refute(&claim->outlook, router, rush > larger(router->room, WIDE_RUSH));
+    if (is_rush && !router->limited) { /* no whole stream waits for a learned limit */
+        int is_wide = rush > larger(router->room, WIDE_RUSH);
+        refute(&claim->outlook, router, is_wide);
+        for (Py_ssize_t hop = 0; is_wide && hop < PyList_GET_SIZE(clerk->hops); hop++)
+            ((Account *)PyList_GET_ITEM(clerk->hops, hop))->replies /= 2;
+    }
     if (unpaid < 1 && !is_rush) return;
     make_way((PyObject *)router, unpaid, now), make_way(router->family, unpaid, now);
     router->surprises *= expf(smaller(router->surprised_at - now, 0) / clerk->memory_s);
@@ -411,8 +415,9 @@ TYPE(Account, account_free, account_methods, NUMBER(Timeline, opens_at), NUMBER(
      NUMBER(Account, tightness), NUMBER(Account, reserve), NUMBER(Account, replies),
      NUMBER(Account, queued), NUMBER(Account, review_replies), NUMBER(Account, review_load),
      OBJECT(Account, face), OBJECT(Account, family), OBJECT(Account, block), FLAG(Account, limited),
-     FLAG(Account, frail), OBJECT(Account, head),
-     FLAG(Account, is_unsettled), FLAG(Account, is_placed), FLAG(Account, is_shadow));
+     FLAG(Account, frail), FLAG(Account, is_trial), OBJECT(Account, head),
+     FLAG(Account, is_unsettled), FLAG(Account, is_adrift),
+     FLAG(Account, is_placed), FLAG(Account, is_shadow));
 TYPE(Stream, timeline_free, NULL, {"waiting", T_INT, offsetof(Timeline, waiting), READONLY},
      {"level", T_UBYTE, offsetof(Stream, level), READONLY});
 TYPE(Interface, interface_free, NULL, OBJECT(Interface, address), OBJECT(Interface, router),
@@ -421,7 +426,7 @@ TYPE(Client, client_free, NULL, OBJECT(Client, slots), OBJECT(Client, waits), NU
      NUMBER(Client, queue_lead_s), FLAG(Client, gone));
 TYPE(Clerk, clerk_free, clerk_methods, OBJECT(Clerk, interfaces), OBJECT(Clerk, gates),
      OBJECT(Clerk, to_serve), OBJECT(Clerk, to_review), OBJECT(Clerk, watched), OBJECT(Clerk, hops),
-     NUMBER(Clerk, answering), NUMBER(Clerk, first_rate),
+     OBJECT(Clerk, detour), NUMBER(Clerk, answering), NUMBER(Clerk, first_rate),
      NUMBER(Clerk, scouting), NUMBER(Clerk, tightness), NUMBER(Clerk, frail_slot_s),
      NUMBER(Clerk, hop_spacing_s), NUMBER(Clerk, memory_s), NUMBER(Clerk, window_s),
      NUMBER(Clerk, until));

@@ -30,6 +30,7 @@ class Account:
     room: float  # likewise
     tightness: float  # by which new streams slow down, once it has been heard
     is_shadow: bool  # see `core.bookings.shadow`
+    is_trial: bool  # a shadow for the probes that go one way
     replies: float
     queued: float  # the chances of claims that have no slot yet
     review_replies: float  # at which it is put in `Clerk.to_review`
@@ -38,6 +39,7 @@ class Account:
     block: Account  # shared with the other newcomers of its address block. Likewise.
     head: Interface  # of that family or block, where its unforeseen replies count. Likewise.
     is_unsettled: bool  # it may be a piece that nothing ties, and so pays at `Clerk.hops`
+    is_adrift: bool  # and so may those at any other hop limit
     frail: bool  # it has no room for surprises, so streams name it from its first reply on
     is_placed: bool  # the inventory says where it lies, and it has not answered elsewhere
     limited: bool  # it has `Clerk.gates`, and its answers go to `Clerk.watched`
@@ -67,6 +69,7 @@ class Clerk:
 
     interfaces: dict[Address, Interface]  # none may ever leave it
     hops: list[Account]  # by hop limit; charged for routers that are unknown or unsettled
+    detour: Account  # for whoever may answer all the DIVERTED claims
     answering: float  # interfaces
     # Further accounts to charge beside a router, by a claim's vantage and flags.
     gates: Callable[[Any, int, int], list[Account]]

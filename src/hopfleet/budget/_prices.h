@@ -3,13 +3,16 @@
 
 #define SURE 0.85
 #define HOP_RESULTS 1500 /* after so many, a hop limit's rate grows with them */
+#define DIVERTED_S 8.0 /* for which a claim may wait on that ground */
 #define YOUNG_REPLIES 1000
 #define SHADOW_PART 0.85 /* of a router's slots, since no reply tells when probes get there */
+#define TRIAL_PART 0.4   /* so that several fit beside a router's own probes */
+#define GUESS_RATES 2.0  /* first rates, which the router that a guess names can bear alone */
 
 /* A certain probe takes one slot, and any other its effective bandwidth. See `pace.Pace`. */
 static double cost_s(const Account *a, double chance) {
     double part = !a->theta ? chance : chance > SURE ? 1 : logf(1 + chance * a->growth) / a->theta;
-    if (a->is_shadow) part /= SHADOW_PART;
+    if (a->is_shadow) part /= a->is_trial ? TRIAL_PART : SHADOW_PART;
     return larger(part * a->slot_s, chance * a->allowance_s) * (1 + a->copies);
 }
 
@@ -69,11 +72,16 @@ static double slots_at_hop(const Clerk *clerk, const Outlook *o, const Account *
 static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries) {
     const Outlook *o = &claim->outlook;
     double spacings_s[MOST_STREAMS], unplaced = o->doubt, unproven = 0;
-    foresee_by_planner(entries, o);
+    double stated = foresee_by_planner(entries, o);
     for (int i = 0; i < o->joined; i++) {
         bring_up_to_date(o->streams[i], now);
         double reserved_s = foresee_by_stream(entries, o->streams[i], &unplaced);
         spacings_s[i] = larger(reserved_s, spacing_s(clerk, o, i));
+    }
+    /* Only the census asks in random order. Other probes with one guess may all reach one router. */
+    if (stated > UNLIKELY && o->joined >= GUESS && !(claim->flags & SEEKING)) {
+        double *guess_s = &spacings_s[o->joined - GUESS];
+        *guess_s = larger(*guess_s, 1 / (GUESS_RATES * clerk->first_rate));
     }
     for (int i = 0, routers = entries->count; i < routers; i++) {
         Entry *entry = &entries->at[i];
@@ -85,11 +93,15 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
             return -1;
         if (flags & ALIAS && flags & ECHO) entry->chance = 0; /* it draws no error there */
         if (router->is_unsettled) unproven += entry->chance;
+        if (router->is_unsettled && router->is_adrift) /* hop limit 0 stands for any */
+            add_shared(entries, PyList_GET_ITEM(clerk->hops, 0), entry->chance, 2);
         /* A young piece goes first, as more replies may show that it need not wait there. */
         int is_young = router->head && router->replies < YOUNG_REPLIES && entry->chance > PROBABLE;
         add_shared(entries, router->family, entry->chance, is_young ? 1 : 2);
         add_shared(entries, router->block, entry->chance, 2);
     }
+    if (claim->flags & DIVERTED && now < claim->order + DIVERTED_S)
+        add_shared(entries, clerk->detour, 1, 2);
     if (o->joined) {
         Account *hop = (Account *)PyList_GET_ITEM(clerk->hops, claim->hop_limit);
         entry_of(entries, hop)->chance = slots_at_hop(clerk, o, hop, unplaced, unproven);

@@ -16,8 +16,8 @@
 #define SCOUTS 16            /* results, after which a stream has met a frail router on its way */
 #define IDLE_S 60.0          /* after which a stream is forgotten */
 
-/* The last four are those of a claim's origin, vantage and hop, step and hop, and the fleet. */
-enum { ORIGIN = 4, PLACE = 3, WIDE = 2 };
+/* The last five are of a claim's guess, origin, vantage and hop, step and hop, and the fleet. */
+enum { GUESS = 5, ORIGIN = 4, PLACE = 3, WIDE = 2 };
 static int is_planners(const Outlook *o, int level) { return !level || level < o->joined - ORIGIN; }
 static int is_wide(const Outlook *o, int level) { return level && level >= o->joined - WIDE; }
 
@@ -59,9 +59,10 @@ static double weight_in(const Outlook *o, int level) {
 
 static double upper_bound(double count) { return count + sqrt(count); }
 
-/* The planner's chances, times the most that such chances have come true in its own streams. */
-static void foresee_by_planner(Entries *entries, const Outlook *o) {
-    double factor = !o->joined;
+/* The planner's chances, times the most that such chances have come true in its own streams.
+ * Returns their sum as stated. */
+static double foresee_by_planner(Entries *entries, const Outlook *o) {
+    double factor = !o->joined, stated = 0;
     for (int i = 0; i < o->joined && is_planners(o, i); i++) {
         const Stream *s = o->streams[i];
         factor = larger(factor, (upper_bound(s->came_true) + FIRST_MARK_UP) / (s->foreseen + 1));
@@ -69,13 +70,14 @@ static void foresee_by_planner(Entries *entries, const Outlook *o) {
     entries->count = 0;
     for (const Chance *each = o->footprint; each < o->footprint + o->named; each++) {
         Entry *entry = entry_of(entries, each->interface->router);
-        entry->stated += larger(each->chance, 0);
+        entry->stated += larger(each->chance, 0), stated += larger(each->chance, 0);
         /* A silence may be a drop, where a reply was likely or the router is known to drop. */
         double least = entry->stated > PROBABLE || entry->account->limited;
         double chance = larger(factor, least) * entry->stated;
         entry->chance = larger(entry->chance, larger(-each->chance, chance));
         entry->named = entry->chance = smaller(entry->chance, 1);
     }
+    return stated;
 }
 
 /* The chance that a stream adds. One reply shows nothing: the stream's pace allows for that. */
@@ -143,10 +145,9 @@ static void halve(Stream *s, const Interface *spared) {
 
 /* Count a result in each of its streams, as far as the narrower ones had not foreseen it. */
 static void learn(const Outlook *o, Account *router, Entries *entries, double now) {
-    foresee_by_planner(entries, o);
+    double stated = foresee_by_planner(entries, o), left = o->doubt;
     Entry *answered = router ? entry_of(entries, router) : NULL;
-    double stated = 0, left = o->doubt;
-    for (int i = 0; i < entries->count; i++) stated += entries->at[i].stated;
+    int is_belied = answered && !answered->stated && !router->is_shadow && stated > 1 - UNLIKELY;
     for (int i = 0; i < o->joined; i++) {
         Stream *s = o->streams[i];
         bring_up_to_date(s, now);
@@ -165,6 +166,7 @@ static void learn(const Outlook *o, Account *router, Entries *entries, double no
             s->counts[n].excess = larger(s->counts[n].excess + changes[n], 0);
         if (unforeseen > 0) count_newcomer(s, router, unforeseen);
         s->recent += weight_in(o, i), s->trials += doubt, s->heard++;
+        if (is_belied) s->heard /= 2;
         s->foreseen += smaller(stated, 1), s->came_true += answered && answered->stated;
         s->results += s->results < SCOUTS, s->is_answered |= router && !router->is_shadow;
         if (s->trials > 2 * larger(s->recent, LEAST_TRIALS)) halve(s, NULL);

@@ -61,7 +61,7 @@ class Calendar:
         self._clerk = clerk = Clerk()
         self.learner = Learner(self.routers, clerk.replies_of)
         clerk.interfaces = self.routers
-        clerk.hops = [Account() for _ in range(256)]
+        clerk.hops, clerk.detour = [Account() for _ in range(256)], Account()
         clerk.gates, clerk.window_s = self._gates, WINDOW_S
         clerk.to_serve, clerk.to_review, clerk.watched = [], [], []
         self._pace_clerk(job)
@@ -150,6 +150,7 @@ class Calendar:
 
     def _pace_clerk(self, job: Job) -> None:
         usual = self.routers.usual
+        self._clerk.detour.slot_s = usual.slot_s
         anywhere = [each for each in job.inventory if not each.toward]
         tightest = min([usual.budget.rate, *(each.budget.rate for each in anywhere)])
         self._clerk.tightness = min(usual.budget.rate / tightest, MOST_UNHEARD_TIGHTNESS)

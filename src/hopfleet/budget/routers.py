@@ -13,7 +13,7 @@ from hopfleet.budget._calendar import Account, Interface
 from hopfleet.budget.limits import Limits
 from hopfleet.budget.pace import BESIDE_PART, Pace, pace, usual_pace
 from hopfleet.core.addresses import BLOCK_BYTES, Address
-from hopfleet.core.bookings import SHADOW
+from hopfleet.core.bookings import FIRST_TRIAL, SHADOW
 from hopfleet.core.findings import LimitKind as Kind
 from hopfleet.core.job import Budget, Job
 
@@ -22,6 +22,8 @@ BLOCK_ADDRESSES = 400
 # Pieces that no vantage sees together may stay untied. So the part of its share that one gets grows
 # with the vantages that see it and with its replies, and their parts add up to about the whole's.
 FIRST_PART, PART_PER_REPLY = 0.1, 1 / 700
+# The same vantages see all of a router's egresses. So each gets no more, unless it is hot.
+EGRESS_PART = 0.4
 # More than so many in one place, with nothing else in common, are a site with several routers.
 LODGERS_PER_SHARE = 48
 
@@ -103,7 +105,7 @@ class Routers(dict[Address, Interface]):
 
     def _new_shadow(self, address: Address) -> Interface:
         interface = self._shadows[address] = self._stand_in(address)
-        interface.router.is_shadow = True
+        interface.router.is_shadow, interface.router.is_trial = True, address >= FIRST_TRIAL
         return interface
 
     def _stand_in(self, name: bytes) -> Interface:
@@ -238,9 +240,13 @@ class Routers(dict[Address, Interface]):
     def _allow(self, router: Router) -> None:
         earned = PART_PER_REPLY * (router.replies + router.remembered)
         part = min(FIRST_PART + router.standing.seen_by + earned, 1)
+        if router.standing.may_be_egress:
+            load_s = (router.replies + router.queued) * self.usual.slot_s
+            part = min(part, max(EGRESS_PART, 2 * load_s / (self.hottest_s or 1)))
         is_whole = router.name or router.standing.is_whole
         router.allowance_s = 0.0 if is_whole else self.usual.slot_s / part
         router.is_unsettled = not (router.name or router.standing.is_settled)
+        router.is_adrift = router.standing.is_adrift
 
     def learned(self, rate: float) -> Pace:
         burst = LEARNED_BURST + int(rate * LEARNED_BURST_S)

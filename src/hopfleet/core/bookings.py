@@ -9,13 +9,14 @@ import numpy as np
 
 from hopfleet.core.addresses import Address
 
-# A claim's flags. LIVE, ALIAS and ECHO are also the booking loop's.
+# A claim's flags. All but BEYOND and DEAR are also the booking loop's.
 LIVE = 1  # it goes ahead of the round's work
 ALIAS = 2  # it is sent to the first router of its footprint
 BEYOND = 4  # it may pass the last router, which may refuse it
 ECHO = 8  # it is an Echo Request to the first router of its footprint; with ALIAS, no error there
 SEEKING = 16  # it looks for its prefix's last hop
 DEAR = 32  # it may be refused by a router with a limit for Unreachables
+DIVERTED = 64  # probes toward its origin have just flooded a router, as after a change of route
 
 NO_CLAIM, COPY = -1, -2  # the ids of an answer whose claim is forgotten, and of a further reply
 ECHOED = -3  # and of an Echo Reply, which costs nothing. Its vantage is a landmark's number.
@@ -49,11 +50,17 @@ Miss: TypeAlias = tuple[Address, float, int, bool, bool]
 
 NAMELESS = bytes(16)  # all routers that answer from the probe's own target, which share a budget
 SHADOW, SHADOWS = b"\xff" * 14, 1 << 15  # multicast, from which no reply comes
+FIRST_TRIAL = SHADOW + SHADOWS.to_bytes(2)
 
 
 def shadow(place: bytes, hops: int) -> Address:
     """A name for whoever may stand so many hops past a place, and is never heard."""
     return SHADOW + ((zlib.crc32(place) + hops) % SHADOWS).to_bytes(2)
+
+
+def trial(way: bytes) -> Address:
+    """A name for whoever may answer all the probes that go one way, whatever was foreseen."""
+    return SHADOW + (SHADOWS + zlib.crc32(way) % SHADOWS).to_bytes(2)
 
 
 class Booking(msgspec.Struct, array_like=True):

@@ -14,6 +14,8 @@ IDLE_S = 0.25  # between Bookings, when nothing waits
 READINGS = 3  # of a new calendar's clock, before its slots are trusted
 PEAK_MEMORY_S, PEAK_MEMORY_SLOTS = 1.0, 15  # whichever is longer, as a busy calendar answers seldom
 MOST_LAG_S = 1.0
+# A lease cannot be called back. So a slot waits for the next Slots, if it has this to spare.
+SPARE_S = 0.2
 
 
 class Booker:
@@ -28,9 +30,11 @@ class Booker:
         self._calendar = self._serial = self._accepted = self._resumes_with = 0
         self._clock = ShardClock()
         self._open: Booking | None = None  # not yet answered
-        self._asked_at = -math.inf
+        self._early: list[tuple[int, float]] = []  # slots, on the calendar's clock
+        self._asked_at = self._rests_until = -math.inf
         self._made_at = -math.inf  # the last Slots, on our clock
         self._queue_lead_s = 0.0  # the recent peak from the making of Slots until the next came
+        self._notice_s = 0.0  # from a lease until any agent can send
 
     @property
     def is_ready(self) -> bool:
@@ -39,9 +43,10 @@ class Booker:
     @property
     def is_halted(self) -> bool:
         """Whether the latest slots were made before the calendar had heard of an overrun."""
-        return self._accepted < self._resumes_with
+        return self._accepted < self._resumes_with or self._made_at < self._rests_until
 
-    def halt(self) -> None:
+    def halt(self, until: float) -> None:
+        self._rests_until = max(self._rests_until, until)
         self._resumes_with = self._accepted + (self._open is not None) + 2
 
     def on_calendar(self, slot: float) -> float | None:
@@ -56,6 +61,7 @@ class Booker:
                 return None
             self._asked_at = now
             leads = self.lead_s, self._queue_lead_s + notice_s
+            self._notice_s = notice_s
             head = self._shard, self._epoch, self._calendar, self._serial
             answers = pack_answers(self.answers[:MOST_ANSWERS])
             self._open = Booking(*head, *leads, pack(claims), answers, self.misses)
@@ -69,7 +75,7 @@ class Booker:
         self._open, self._accepted = None, self._accepted + 1
         if not slots.known:
             self._calendar, self._serial = slots.calendar, 0
-            self._clock, self.offset_s = ShardClock(), None
+            self._clock, self.offset_s, self._early = ShardClock(), None, []
             return None
         self._clock.observe(self._asked_at, slots.clock, slots.clock, now)
         self.offset_s = offset_s = self._clock.offset_s
@@ -80,4 +86,7 @@ class Booker:
             self._queue_lead_s = max(waited_s, self._queue_lead_s * fade)
             self.lead_s = max(min(now - made_at, MOST_LAG_S), self.lead_s * fade)
         self._serial += 1
-        return [(claim, slot + offset_s) for claim, slot in slots.slots]
+        ahead_s = math.inf if self.is_halted else self._queue_lead_s + self._notice_s + SPARE_S
+        booked, due_at = self._early + slots.slots, slots.clock + ahead_s
+        self._early = [each for each in booked if each[1] > due_at]
+        return [(claim, slot + offset_s) for claim, slot in booked if slot <= due_at]

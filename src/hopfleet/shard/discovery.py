@@ -13,12 +13,13 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import ALIAS, LATE_S
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.planner.probing import Flow
-from hopfleet.shard.outlook import SURE, UNEVEN_HOPS, Outlook
+from hopfleet.shard.outlook import SURE, Outlook
 from hopfleet.shard.requests import Request, toward
 
 DISCOVERY_S = 3.0  # RFC 4861
 # Of the burst: at first, and once a bunch has been seen.
 FIRST_PART, HELD_PART = 0.3, 0.2
+UNEVEN_HOPS = 2  # by which another flow's way may be shorter
 
 
 class Discovery:

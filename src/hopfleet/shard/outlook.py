@@ -12,6 +12,7 @@ from hopfleet.core.bookings import (
     ALIAS,
     BEYOND,
     DEAR,
+    DIVERTED,
     ECHO,
     LIVE,
     SEEKING,
@@ -19,6 +20,7 @@ from hopfleet.core.bookings import (
     Chances,
     Streams,
     shadow,
+    trial,
 )
 from hopfleet.core.findings import NO_PREFIX, LimitKind, Purpose
 from hopfleet.core.job import Job
@@ -33,7 +35,6 @@ FAIR = 0.1
 LIKELY = 0.25
 EVEN = 0.5
 SURE = 0.85
-UNEVEN_HOPS = 2  # by which another flow's way may be shorter
 SLIGHT = 0.04
 RECENT_PROBES = 8
 
@@ -53,20 +54,26 @@ class _Met(msgspec.Struct, gc=False):
 class Outlook:
     def __init__(self, job: Job, gauges: Gauges, tight: TightLastHops | None = None) -> None:
         self._tight = tight
+        self.diverted: dict[bytes, float] = {}  # origins, and until when
         self._gauges, self._origins = gauges, job.targets.asn.data
         # By router: the probes that went past it, those that it answered, and those that none did.
         self._passed: defaultdict[Address, int] = defaultdict(int)
         self._refused: defaultdict[Address, int] = defaultdict(int)
         self._silent: defaultdict[Address, int] = defaultdict(int)
         # By prefix: a router that has refused it, and from which hop limit on.
-        self._refused_at: dict[int, tuple[Address, int]] = {}  # by prefix and vantage
         self._refusers: dict[int, tuple[Address, int]] = {}
-        self._refusals: dict[tuple[int, int], tuple[Address, int]] = {}  # by vantage too
+        self._refusals: dict[int, tuple[Address, int]] = {}  # by vantage too
         self._expiries: set[tuple[Address, int, int]] = set()  # at tight routers: vantage and hop
         self._unrefused: set[int] = set()  # prefixes that cost no Unreachables
         self._bursts: dict[bytes, int] = {}  # by origin
         self._met: defaultdict[bytes, _Met] = defaultdict(_Met)  # by origin
+        # By way, of late: those that were asked, and the router that last answered one unforeseen.
+        self._asked: set[bytes] = set()
+        self._surprises: tuple[dict[bytes, Address], dict[bytes, Address]] = ({}, {})
         self.revise(job)
+
+    def fade(self) -> None:
+        self._asked, self._surprises = set(), ({}, self._surprises[0])
 
     def revise(self, job: Job) -> None:
         self._listed = {a: router.budget for router in job.inventory for a in router.addresses}
@@ -107,11 +114,13 @@ class Outlook:
         origin, is_blind = self.origin(flow), named < LIKELY
         # Nor do those toward an origin that has been met, of those toward a new one, or to routers.
         kind = 3 if flags & ALIAS else is_blind + (is_blind and origin not in self._met)
+        # Nor do this round's guesses, of the last map's.
+        kind, source = kind + 4 * flow.recalled, is_blind + 2 * flow.recalled
         # Whatever the planner says, probes with one guess go wrong in one way, paths converge near
         # their destination and near their vantage, and a step moves from hop to hop as a wave.
-        place, step = flow.vantage << 9 | hop << 1 | is_blind, _encode((like[0], hop, kind))
-        wide = origin + bytes([is_blind]), place, step, -1 - kind
-        own = _encode((like, is_blind))
+        place, step = flow.vantage << 10 | hop << 2 | source, _encode((like[0], hop, kind))
+        wide = origin + bytes([source]), place, step, -1 - kind
+        own = _encode((like, source))
         if guess:
             basis = self._gauges.identities.get(guess, guess), (surest > LIKELY) + (surest > SURE)
             return (own, _encode((like[0], basis)), *wide), flags
@@ -124,6 +133,8 @@ class Outlook:
         """The footprint with its precautions, and the flags."""
         flow, footprint, flags = request.flow, request.footprint, request.flags
         precautions: Chances = ()
+        if self.diverted and self.origin(flow) in self.diverted:
+            flags |= DIVERTED
         if flags & ALIAS or self.is_router(flow.target):
             precautions = ((flow.target, -1.0),)
             flags |= ECHO if flow.method in _ECHOES else 0
@@ -133,10 +144,12 @@ class Outlook:
                 flags |= BEYOND
             if doubt > LIKELY:
                 precautions += self._past(last, doubt, bool(flags & LIVE))
-        if not flags & (ALIAS | SEEKING) and sum([c for a, c in footprint if a]) <= EVEN:
-            # One vantage's probes toward one prefix go alike, however fast their streams are.
-            way = flow.vantage.to_bytes(4) + flow.target[:8]
-            precautions += ((shadow(way, request.hop_limit), -1.0),)
+        if (way := _way(flow, request.hop_limit)) in self._asked and not flags & ALIAS:
+            precautions += ((trial(way), -1.0),)
+        self._asked.add(way)
+        # A planner asks again where it was surprised, so other probes are no sample of these.
+        if stranger := self._surprises[0].get(way) or self._surprises[1].get(way):
+            precautions += ((stranger, -EVEN),)
         if _is_blind_and_far(request) and (met := self._met.get(self.origin(flow))) and met.refuser:
             precautions += ((met.refuser, -met.refused),) if met.refused > FAIR else ()
         refuser, hops = self._refusers.get(flow.prefix, (None, 0))
@@ -147,11 +160,8 @@ class Outlook:
             is_tight = self._listed.get(refuser, self.usual).rate < self.usual.rate
             if is_tight or (is_known and surest < SURE):
                 precautions += ((refuser, -1.0),)
-        if refuser and (stop := self._refused_at.get(flow.prefix << 16 | flow.vantage)):
-            # The planner has another prefix's path in mind, and asks all its hops at once.
-            others = sum([c for a, c in footprint if a and not self._gauges.are_one(a, stop[0])])
-            if others >= SURE and request.hop_limit > stop[1] + UNEVEN_HOPS:
-                precautions += ((stop[0], -1.0),)
+        if refuser and (stop := self.refuser_of(request)):
+            precautions += ((stop, -1.0),)
         tight, hop, is_seeking = self._tight, request.hop_limit, bool(flags & SEEKING)
         if tight and (end := tight.may_answer(flow, hop, _before(flow, hop), is_seeking)):
             flags |= BEYOND * tight.was_refused(flow.prefix)
@@ -202,7 +212,7 @@ class Outlook:
 
     def refuser_of(self, request: Request) -> Address | None:
         """One that has refused its prefix to its vantage, no further than the probe goes."""
-        refuser, hops = self._refusals.get((request.flow.prefix, request.flow.vantage), (None, 0))
+        refuser, hops = self._refusals.get(_pair(request.flow), (None, 0))
         return refuser if request.hop_limit >= hops else None
 
     def take_hop(self, flow: Flow, result: Result) -> None:
@@ -210,6 +220,11 @@ class Outlook:
             self._expiries.add(self._sight(result.responder, flow, result.hop_limit))
         if self._tight:
             self._tight.take(flow, result)
+
+    def take_reply(self, request: Request, router: Address) -> None:
+        """From another router than the first of its footprint."""
+        if not any(a and self._gauges.are_one(a, router) for a, _ in request.footprint):
+            self._surprises[0][_way(request.flow, request.hop_limit)] = router
 
     def take_passage(self, request: Request, is_answered: bool) -> None:
         """A host has answered the probe, or the time for a late error is over."""
@@ -221,9 +236,7 @@ class Outlook:
         if result.responder and not is_from_host(result) and flow.prefix != NO_PREFIX:
             is_forwarded = result.code == ADDRESS_UNREACHABLE  # so not if it expires there
             self._refusers[flow.prefix] = result.responder, distance(result) + is_forwarded
-            self._refused_at[flow.prefix << 16 | flow.vantage] = self._refusers[flow.prefix]
-            if self._gauges.has_dear_refusers:
-                self._refusals[flow.prefix, flow.vantage] = self._refusers[flow.prefix]
+            self._refusals[_pair(flow)] = self._refusers[flow.prefix]
             if budget := self._listed.get(result.responder):
                 self._bursts[self.origin(flow)] = min(budget.burst, self.burst_toward(flow))
 
@@ -266,6 +279,15 @@ class Outlook:
 @cache
 def _as_name(number: int) -> bytes:
     return b"AS" + number.to_bytes(4)
+
+
+def _pair(flow: Flow) -> int:
+    return flow.prefix << 16 | flow.vantage
+
+
+def _way(flow: Flow, hop_limit: int) -> bytes:
+    """One vantage's probes toward one prefix go alike, whatever their flows."""
+    return flow.target[:8] + (flow.vantage << 8 | hop_limit).to_bytes(4)
 
 
 def _is_blind_and_far(request: Request) -> bool:

@@ -11,7 +11,7 @@ from hopfleet.planner.probing import Flow
 from hopfleet.shard.requests import Request
 from hopfleet.topology.trace import distance
 
-LEAST_SHARE = 0.25  # of silences, since all the hosts behind a hidden router may be dark
+LEAST_SHARE = 0.4  # of silences, since all the hosts behind a hidden router may be dark
 GOLDEN = 0.618034  # whose multiples spread evenly
 
 

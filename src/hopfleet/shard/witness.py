@@ -1,6 +1,6 @@
 """What results tell the calendar: who answered, and from how far."""
 
-from collections import Counter
+from collections import defaultdict
 
 from msgspec import structs
 
@@ -19,6 +19,9 @@ from hopfleet.shard.shadows import Shadows
 
 LONGEST_S = 15.0  # that a silence waits for its flow to show the router before it
 MEMORY_S = 20.0
+FLOOD = 19  # unforeseen replies in the time of two bursts; fewer come by chance
+DIVERTED_S = 8.0  # until the silences of its drops have been told, and have faded
+REST_S = 1.0  # after a flood, which may have used up the router's whole sliding second
 
 
 class Witness:
@@ -32,7 +35,8 @@ class Witness:
         self._forget_at, self._shadows = now, Shadows()
         self._silent: Agenda[tuple[int, bool, Request]] = Agenda()
         self._unanswered: tuple[dict[int, Request], dict[int, Request]] = ({}, {})
-        self._unnamed: Counter[tuple[Address, int]] = Counter()  # replies, by router and time
+        # The origins of unforeseen replies, by router and time.
+        self._unnamed: defaultdict[tuple[Address, int], list[bytes]] = defaultdict(list)
         self._answered_late: set[int] = set()
 
     def tick(self, now: float) -> None:
@@ -42,6 +46,8 @@ class Witness:
                 continue
             if not self._tell_silence(request, now, is_new):
                 self._silent.add(now + LATE_S, (probe_id, False, request))
+        if diverted := self._outlook.diverted:
+            self._outlook.diverted = {origin: at for origin, at in diverted.items() if at > now}
         if now >= self._forget_at:
             self._forget_at = now + MEMORY_S
             self._unanswered = ({}, self._unanswered[0])
@@ -50,6 +56,7 @@ class Witness:
             self._misses.fade()
             self._shadows.fade()
             self._gauges.fade()
+            self._outlook.fade()
 
     def take(self, request: Request, result: Result, now: float) -> None:
         """Call before the result goes into its flow."""
@@ -77,7 +84,8 @@ class Witness:
             if (last := self._shadows.take_host(flow, result)) and last.responder:
                 self._take_last_hop(flow, last.responder)
         if router and not (request.footprint and request.footprint[0][0] == router):
-            self._watch_for_overrun(router, request.slot)
+            self._watch_for_overrun(router, request)
+            self._outlook.take_reply(request, router)
         if router and is_hop and not request.flags & ALIAS:
             self._outlook.take_hop(flow, result)
             self._discovery.take_hop(flow, request.hop_limit)
@@ -109,13 +117,18 @@ class Witness:
         identity = self._gauges.identities.get(router, router)
         self._shadows.take_last_hop(identity, self._outlook.origin(flow))
 
-    def _watch_for_overrun(self, router: Address, slot: float) -> None:
+    def _watch_for_overrun(self, router: Address, request: Request) -> None:
         """The calendar will hear of it only a round trip later."""
-        budget = self._outlook.usual
-        moment = self._gauges.identities.get(router, router), int(slot * budget.rate / budget.burst)
-        self._unnamed[moment] += 1
-        if self._unnamed[moment] > budget.burst:
-            self._booker.halt()
+        budget, slot = self._outlook.usual, request.slot
+        identity = self._gauges.identities.get(router, router)
+        latest = self._unnamed[identity, moment := int(slot * budget.rate / budget.burst)]
+        latest.append(self._outlook.origin(request.flow))
+        before = self._unnamed.get((identity, moment - 1), [])
+        if len(latest) + len(before) >= max(2 * budget.burst - 1, FLOOD):
+            self._booker.halt(until=slot + REST_S)
+            self._outlook.diverted |= dict.fromkeys(before + latest, slot + DIVERTED_S)
+        elif len(latest) > budget.burst:
+            self._booker.halt(until=slot)
 
     def _take_failure(self, flow: Flow, result: Result) -> None:
         for _ in range(self._discovery.take_failure(flow, result, self._gauges.wait_s)):

@@ -1,0 +1,97 @@
+"""Probes that rest on one guess may all go astray to one router."""
+
+import numpy as np
+
+from hopfleet.aliases.hosts import Standing
+from hopfleet.core.bookings import shadow
+from hopfleet.core.probes import Method, Outcome, Result
+from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.planner.probing import Flow
+from hopfleet.shard.gauges import Gauges
+from hopfleet.shard.outlook import Outlook
+from hopfleet.shard.requests import Request
+from hopfleet.shard.shadows import LEAST_SHARE
+from tests.budget.test_calendar import Counter, most_excess
+from tests.budget.test_pieces import in_block
+
+JOB = Drawing(60).sites("core edge", targets=100).network().job()
+ROUTERS = [in_block(n, 1) for n in range(4_000)]
+
+
+class Fleet(Counter):
+    """In mid-round on a large network, where nothing ties any two addresses."""
+
+    def __init__(self):
+        super().__init__(JOB, heard=())
+        self.calendar.credit(dict.fromkeys(ROUTERS, 1_000) | {ROUTERS[-1]: 30_000})
+        self.outlook, self.asked = Outlook(JOB, Gauges(60)), 0
+
+    def request(self, vantage, prefix, footprint):
+        request, target = Request(), bytes(JOB.targets.address[prefix])
+        request.flow, request.hop_limit = Flow(vantage, Method.UDP, target, 0, prefix), 9
+        request.footprint = tuple(footprint)
+        request.streams, request.flags = self.outlook.sort(request.flow, 9, footprint, ("step",))
+        return request
+
+    def ask(self, requests, seconds=3, answer=lambda n: None):
+        """Their slots, in order."""
+        first, claims = self.asked, []
+        for n, each in enumerate(requests, first):
+            chances, flags = self.outlook.chances(each)
+            claims.append((n, each.flow.vantage, 9, flags, 0, 0.0, 0.0, each.streams, chances))
+        self.slots, self.asked = {}, first + len(claims)
+        self.book(claims)
+        self.run(seconds, lambda n: answer(n - first), lag_s=0.3)
+        return np.sort([at for n, at in self.slots.items() if n >= first])
+
+    def earn_speed(self):
+        sure = [self.request(n % 60, n % 97, [(ROUTERS[n % 50], 1)]) for n in range(5_000)]
+        assert len(self.ask(sure, 16, lambda n: ROUTERS[n % 50])) == len(sure)
+        return self
+
+
+def test_three_proofs_at_three_faces_of_a_router_fit_its_bucket():
+    fleet = Fleet().earn_speed()
+    slots = fleet.ask(fleet.request(v, v, [(ROUTERS[v], 0.98)]) for v in [0, 1, 2] * 20)
+    assert len(slots) == 60 and most_excess(slots, 100) < 7
+
+
+def test_a_guess_that_is_spread_over_routers_may_come_true_at_one_alone():
+    fleet, guess = Fleet().earn_speed(), [(router, 0.15) for router in ROUTERS[:6]]
+    wave = [fleet.request(n % 60, n % 97, guess) for n in range(3_000)]
+    slots = fleet.ask(wave, 12, lambda n: ROUTERS[n % 6])
+    assert len(slots) > 400 and most_excess(slots, 70) < 3
+
+
+def test_prefixes_that_a_router_has_refused_are_asked_again_at_its_pace():
+    fleet = Fleet().earn_speed()
+    wave = [fleet.request(n % 30, n % 30, [(ROUTERS[n % 30], 0.9)]) for n in range(60)]
+    for flow in [each.flow for each in wave]:
+        probe = 0, Method.UDP, flow.target, 0, 9, Outcome.UNREACHABLE, ROUTERS[99]
+        fleet.outlook.take_refusal(flow, Result(*probe, quoted_hop_limit=1))
+    slots = fleet.ask(wave)
+    assert len(slots) == 60 and most_excess(slots, 50) < 3
+
+
+def test_a_planner_that_asks_again_where_it_was_surprised_pays_there():
+    fleet = Fleet().earn_speed()
+    wave = [fleet.request(n % 30, n % 30, [(ROUTERS[n % 30], 0.9)]) for n in range(60)]
+    for each in wave:
+        fleet.outlook.take_reply(each, ROUTERS[99])
+    slots = fleet.ask(wave)
+    assert len(slots) == 60 and most_excess(slots, 85) < 3
+
+
+def test_four_egresses_that_nothing_ties_fit_one_budget():
+    fleet = Fleet().earn_speed()
+    fleet.calendar.routers.admit(dict.fromkeys(ROUTERS[:4], Standing(1, may_be_egress=True)))
+    wave = [fleet.request(n % 60, n % 97, [(ROUTERS[n % 4], 1)]) for n in range(600)]
+    slots = fleet.ask(wave, 3, lambda n: ROUTERS[n % 4])
+    assert len(slots) > 180 and most_excess(slots, 85) < 6
+
+
+def test_a_router_that_is_never_heard_keeps_its_budget_though_few_silences_count():
+    fleet, unheard = Fleet(), shadow(ROUTERS[0], 1)
+    fleet.book((n, 0, 9, 0, 0, 0.0, 0.0, (), ((unheard, -LEAST_SHARE),)) for n in range(1_000))
+    fleet.run(5)
+    assert len(fleet.slots) > 300 and most_excess([*fleet.slots.values()], 90) < 3
