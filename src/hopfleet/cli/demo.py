@@ -51,6 +51,10 @@ def demo(
         bool, typer.Option(help="Kill and freeze processes, wipe disks, and check the promises.")
     ] = False,
     fault_every: Annotated[float, typer.Option(min=0.1, help="Seconds between faults.")] = 10.0,
+    fail_link: Annotated[
+        bool,
+        typer.Option("--fail-link", help="Then fail a core link, mend it, and show both events."),
+    ] = False,
     keep: Annotated[
         Path | None, typer.Option(metavar="DIR", help="Keep the inputs, logs and maps here.")
     ] = None,
@@ -79,6 +83,7 @@ def demo(
         address=bool(network.routers["filters"].any()),  # which may pass that address alone
         fault_every_s=fault_every if faults else None,
         serves=serve,
+        fails_link=fail_link,
         options=options,
     )
     print(
@@ -92,7 +97,7 @@ def demo(
         directory = keep or Path(tempfile.mkdtemp(prefix="hopfleet-"))
         if not keep:
             stack.callback(_tidy, directory, kept)
-        for outcome in run_demo(scenario, directory, line.show):
+        for outcome in run_demo(scenario, directory, line.show, line.say):
             line.erase()
             _report(outcome, as_json)
             passed &= not outcome.failures

@@ -39,6 +39,10 @@ class ProgressLine:
         )
         print(line, end=f"{_ERASE}\r" if self._terminal else "\n", file=sys.stderr)
 
+    def say(self, text: str) -> None:
+        self.erase()
+        print(text, file=sys.stderr)
+
     def erase(self) -> None:
         if self._terminal:
             print(end=_ERASE, file=sys.stderr, flush=True)

@@ -7,7 +7,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager, nullcontext, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -21,12 +21,14 @@ from hopfleet.core.reports import RouterLoad
 from hopfleet.core.status import FleetStatus
 from hopfleet.fleet.one_round import running_processes
 from hopfleet.lab.audit import Score, audit
+from hopfleet.lab.drill import Drill, link_to_fail, run_drill
 from hopfleet.lab.emulator import Counters, Network, evolve
 from hopfleet.lab.emulator.cluster import Emulator
 from hopfleet.lab.faults import Evidence, Fault, Injector, Readers, Verdict, check
 from hopfleet.lab.usage import Meter, Usage
 from hopfleet.maps.answers import DetailedRoute
 from hopfleet.maps.explain import detailed_route
+from hopfleet.maps.manifest import MANIFEST
 from hopfleet.maps.reader import Map
 from hopfleet.net import free_addresses
 
@@ -49,6 +51,7 @@ class Scenario:
     address: bool = False  # the targets list the address to probe
     fault_every_s: float | None = None
     serves: bool = False  # the maps so far at the rounds' address, while none runs
+    fails_link: bool = False  # after the last round, whose fleet stays to monitor
     options: tuple[str, ...] = ()  # for `hopfleet map`
 
 
@@ -62,11 +65,16 @@ class Outcome(msgspec.Struct):
     sample: DetailedRoute
     faults: list[Fault]
     promises: list[Verdict]  # checked only when there are faults
+    drill: Drill | None = None
 
 
-def run_demo(scenario: Scenario, directory: Path, progress: Progress) -> Iterator[Outcome]:
+def run_demo(
+    scenario: Scenario, directory: Path, progress: Progress, say: Callable[[str], None] = print
+) -> Iterator[Outcome]:
     """Leaves the input files, `state`, and `network-N` and `map-N` for each round."""
     network, maps = scenario.network, list[Path]()
+    if scenario.fails_link:
+        link_to_fail(network)  # or refuse now
     agents, prefixes = len(network.vantages), min(len(network.prefixes), BUSIEST_PREFIXES)
     hosts = math.ceil(max(agents / AGENTS_PER_HOST, prefixes / PREFIXES_PER_HOST))
     (api,) = free_addresses(1)
@@ -74,14 +82,19 @@ def run_demo(scenario: Scenario, directory: Path, progress: Progress) -> Iterato
         before, network = (network, evolve(network)) if maps else (None, network)
         network.save(network_dir := directory / f"network-{version}")
         run = _Run(scenario, directory, version, api)
-        with Emulator(network_dir, hosts=hosts) as emulator:
+        with ExitStack() as running:
+            emulator = running.enter_context(Emulator(network_dir, hosts=hosts))
             network.write_inputs(
                 directory, emulator.gateways, asn=scenario.asn, address=scenario.address
             )
-            round_s = run.run(emulator, progress)
-            counters = emulator.counters()
-        previous = maps[-1] if maps else None
-        with _serving([*maps, run.out], api) if scenario.serves else nullcontext():
+            round_s = run.run(emulator, progress, running)
+            counters, previous, drill = emulator.counters(), maps[-1] if maps else None, None
+            if run.stays:
+                drill = run_drill(network, emulator, api, say)
+            else:
+                running.close()
+                if scenario.serves:
+                    running.enter_context(_serving([*maps, run.out], api))
             score = audit(
                 network,
                 run.out,
@@ -93,16 +106,18 @@ def run_demo(scenario: Scenario, directory: Path, progress: Progress) -> Iterato
                 loads=[*run.loads.values()],
             )
             verdicts = run.verdicts(counters, maps) if scenario.fault_every_s else []
+            broken = [each.promise for each in verdicts if not each.kept]
             yield Outcome(
                 version=version,
                 map=str(run.out),
                 page=f"http://{api}",
                 score=score,
-                failures=score.failures() + [each.promise for each in verdicts if not each.kept],
+                failures=score.failures() + broken + (drill.failures() if drill else []),
                 usage=run.meter.usage(),
                 sample=_sample(network, run.out),
                 faults=run.faults,
                 promises=verdicts,
+                drill=drill,
             )
         maps.append(run.out)
 
@@ -113,22 +128,23 @@ class _Run:
     def __init__(self, scenario: Scenario, directory: Path, version: int, api: str) -> None:
         self.out = directory / f"map-{version}"
         self.meter = Meter()
+        self.stays = scenario.fails_link and version == scenario.rounds
         self.faults: list[Fault] = []
         self.loads: dict[str, RouterLoad] = {}  # of each identity, as the status last gave it
         self._scenario, self._directory, self._version = scenario, directory, version
         self._state, self._receipts = directory / "state", directory / f"receipts-{version}"
         self._api, self._readers = api, Readers(api)
 
-    def run(self, emulator: Emulator, progress: Progress) -> float:
-        """Return the seconds that it took."""
+    def run(self, emulator: Emulator, progress: Progress, running: ExitStack) -> float:
+        """Return the seconds until its map was there. One that stays ends with `running`."""
         scenario, began = self._scenario, time.monotonic()
         with ExitStack() as stack:
-            fleet = stack.enter_context(
+            fleet = running.enter_context(
                 subprocess.Popen(
                     self._command(), stdout=subprocess.DEVNULL, preexec_fn=take_second_place
                 )
             )
-            stack.callback(fleet.terminate)
+            running.callback(fleet.terminate)
             roles = {fleet.pid: "supervisor"} | {h.pid: "emulator" for h in emulator.processes}
             stack.enter_context(_repeating(partial(self._measure, roles), SAMPLE_S))
             stack.enter_context(_repeating(partial(self._report, progress), PROGRESS_S))
@@ -137,7 +153,9 @@ class _Run:
                 injector = Injector(self._state, fleet.pid, seed, scenario.fault_every_s)
                 stack.enter_context(self._readers)
                 self.faults = stack.enter_context(injector).faults
-            if fleet.wait():
+            while fleet.poll() is None and not (self.stays and (self.out / MANIFEST).exists()):
+                time.sleep(SAMPLE_S)
+            if fleet.returncode:
                 raise HopfleetError(f"`hopfleet map` ended with status {fleet.returncode}")
             return time.monotonic() - began
 
@@ -159,7 +177,8 @@ class _Run:
             "state": self._state,
             "out": self.out,
         }
-        given = (f"--{name}={value}" for name, value in options.items() if value)
+        given = [f"--{name}={value}" for name, value in options.items() if value]
+        given += ["--stay"] * self.stays
         return [sys.executable, "-m", "hopfleet", "map", *given, *scenario.options]
 
     def _measure(self, roles: dict[int, str]) -> None:
