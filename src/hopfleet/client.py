@@ -5,6 +5,7 @@ for hop in client.path("oslo", "2001:db8::1").hops:
     print(hop.hop, hop.addresses, hop.evidence)
 """
 
+import os
 import re
 import ssl
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -38,6 +39,7 @@ from hopfleet.api.answers import (
 )
 from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.events import Event
+from hopfleet.core.orders import Obeyed
 from hopfleet.core.staging import new_directory
 from hopfleet.core.status import FleetStatus
 from hopfleet.events.log import Page, Query
@@ -47,7 +49,7 @@ from hopfleet.maps.contents import check_files
 from hopfleet.maps.manifest import Manifest
 from hopfleet.net.identity import operator_file, trust_file
 from hopfleet.net.network import is_loopback
-from hopfleet.net.tokens import Scope, token_file
+from hopfleet.net.tokens import TOKEN_VARIABLE, Scope, token_file
 
 T = TypeVar("T")
 Version: TypeAlias = int | str | None
@@ -76,7 +78,11 @@ class Client:
     """
 
     def __init__(
-        self, urls: str | Sequence[str], credentials: Path | None = None, timeout_s: float = 130.0
+        self,
+        urls: str | Sequence[str],
+        credentials: Path | None = None,
+        timeout_s: float = 130.0,
+        token: str | None = None,
     ) -> None:
         self.newest = 0  # the highest version seen
         self._urls = [urls] if isinstance(urls, str) else list(urls)
@@ -85,11 +91,18 @@ class Client:
         self._credentials = credentials
         self._timeout_s = timeout_s
         self._headers = {"Content-Type": "application/json"}
-        if credentials:
-            self._headers["Authorization"] = f"Bearer {_token(credentials)}"
+        token = token or os.environ.get(TOKEN_VARIABLE)
+        if token := token or (_token(credentials) if credentials else None):
+            self._headers["Authorization"] = f"Bearer {token.strip()}"
 
     def status(self) -> FleetStatus:
         return self._call(FleetStatus, "/v1/status")
+
+    def command(self, action: str, source: str | None = None) -> Obeyed:
+        """As `hopfleet round`, with a token that may operate. It is never sent twice."""
+        self.status()  # which puts a replica that works first
+        asked = {"action": action, "source": source}
+        return self._exchange("/v1/commands", partial(_decode, Obeyed), asked, tries=1)
 
     def versions(self) -> list[int]:
         return self._call(Versions, "/v1/maps").versions
@@ -222,8 +235,20 @@ class Client:
     def unseen(self, version: Version = None) -> list[answers.UnseenRouter]:
         return self._ask(list[answers.UnseenRouter], version, "/unseen")
 
-    def trace(self, vantage: str, target: str) -> LiveTrace:
-        return self._call(LiveTrace, "/v1/traces", body=TraceRequest(vantage, target))
+    def trace(self, vantage: str, target: str, *, thorough: bool = False) -> LiveTrace:
+        return self._call(LiveTrace, "/v1/traces", TraceRequest(vantage, target, thorough))
+
+    def crossing_pairs(self, router: str, far: str = "", limit: int = 20) -> list[tuple[str, str]]:
+        """Some (vantage, prefix) of the latest map across a router, or across its link to `far`."""
+        return self._pairs("/v1/crossing/pairs", router=router, far=far, limit=limit)
+
+    def event_pairs(self, id: int, limit: int = 20) -> list[tuple[str, str]]:
+        """Some that an event touches."""
+        return self._pairs(f"/v1/events/{id}/pairs", limit=limit)
+
+    def _pairs(self, route: str, **query: object) -> list[tuple[str, str]]:
+        found = self._call(list[answers.Pair], f"{route}?{urlencode(query)}")
+        return [(each.vantage, each.prefix) for each in found]
 
     def events(
         self, after: int = 0, since: float = 0.0, *, follow: bool = False
@@ -285,11 +310,12 @@ class Client:
         body: object = None,
         *,
         is_known: bool = False,
+        tries: int | None = None,
     ) -> T:
         """Ask until `take` has read a whole answer. What `is_known` to exist, another may have."""
         method, data = ("POST", msgspec.json.encode(body)) if body else ("GET", None)
         failures: dict[str, HopfleetError] = {}
-        for url in list(self._urls):
+        for url in self._urls[:tries]:
             connection, root = self._connect(url)
             with closing(connection):
                 try:
@@ -315,7 +341,8 @@ class Client:
     def _connect(self, url: str) -> tuple[HTTPConnection, str]:
         """Also the path under which a proxy serves the API.
 
-        The token goes only to loopback, or to a server with the fleet's certificate.
+        The token goes only to loopback, or to a server with the fleet's certificate. Without
+        `credentials`, the system's authorities must vouch for the server's name.
         """
         try:
             parts = urlsplit(url if "://" in url else f"//{url}")
@@ -324,7 +351,7 @@ class Client:
             if parts.query:
                 raise ValueError("it has a query")
             root = quote(parts.path.rstrip("/"), safe=_IN_PATHS)
-            needs_tls = self._credentials and not is_loopback(parts.hostname)
+            needs_tls = "Authorization" in self._headers and not is_loopback(parts.hostname)
             if parts.scheme == "http" and needs_tls:
                 raise InputError(f"{url} would get the token in clear; write https://")
             if parts.scheme != "https" and not needs_tls:
@@ -356,7 +383,7 @@ class Client:
 
 def _token(credentials: Path) -> str:
     """The one there that allows the most."""
-    held = (scope for scope in Scope if token_file(credentials, scope).exists())
+    held = (scope for scope in (Scope.READ, Scope.TRACE) if token_file(credentials, scope).exists())
     try:
         return token_file(credentials, max(held, default=Scope.READ)).read_text("ascii").strip()
     except (OSError, ValueError) as error:

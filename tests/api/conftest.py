@@ -10,13 +10,16 @@ from playwright.sync_api import expect, sync_playwright
 from hopfleet.api.backend import SavedMaps
 from hopfleet.api.server import serving
 from hopfleet.core import addresses
+from hopfleet.core.access import Entry
 from hopfleet.core.errors import InputError
 from hopfleet.core.events import Monitoring, Reading
+from hopfleet.core.orders import Obeyed
 from hopfleet.core.probes import Method, Outcome, Result
 from hopfleet.core.reports import RouterLoad
 from hopfleet.core.status import AgentStatus, FleetStatus, ReplicaStatus, RoundStatus
 from hopfleet.events.log import EventLog, Record
 from hopfleet.net.authority import make_credentials
+from hopfleet.net.tokens import digest_of
 from tests.support.maps import Sketch, ip, prefix
 
 CHROMIUM = shutil.which("chromium") or shutil.which("chromium-browser")
@@ -32,6 +35,20 @@ class Fleet(SavedMaps):
         self.pins = 0
         self.time = 1.7e9
         self.log = EventLog()
+        self.entries, self.orders = {}, []
+
+    def grant(self, name, scope):
+        token = f"hopfleet_{name}"
+        self.entries[name] = Entry(1, False, "token", name, scope, digest_of(token.encode()))
+        return token
+
+    async def access(self):
+        await self.versions()
+        return list(self.entries.values())
+
+    async def command(self, order):
+        self.orders.append(order)
+        return Obeyed(3)
 
     def report(self, *events):
         self.log.apply(Record(self.log.news(events)))
@@ -79,7 +96,7 @@ class Fleet(SavedMaps):
             ],
         )
 
-    async def trace(self, vantage, target):
+    async def trace(self, vantage, target, look):
         if vantage != "v0":
             raise InputError(f"no agent {vantage}")
         first = addresses.parse(ip(1))

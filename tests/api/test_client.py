@@ -86,9 +86,10 @@ def test_the_trace_command(url, credentials):
         "v0 to 2001:db8:1::1",
         f"1 {ip(1)} 1.5 ms",
         "2 *",
-        "3 2001:db8:1::1 9.0 ms reached (port unreachable)",
+        "3 2001:db8:1::1 AS64500 9.0 ms reached (port unreachable)",
         f"ending: reached, last hop {ip(1)}",
         "basis: single (only one vantage is known to end at the last hop)",
+        "beside map 2's path to 2001:db8:1::/48: with another end",
     ]
     refused = subprocess.run([*command, "--vantage", "v9"], capture_output=True, text=True)
     assert (refused.returncode, refused.stderr) == (2, "hopfleet: no agent v9\n")

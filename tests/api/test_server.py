@@ -54,7 +54,7 @@ def test_latest_is_404_then_the_manifest_and_503_in_a_fault(url, fleet, maps):
         assert json.loads(response.body)["error"]
 
 
-def test_every_described_operation_answers_as_described(url, fleet, credentials, monkeypatch):
+def test_every_described_operation_answers_as_described(url, fleet, monkeypatch):
     monkeypatch.setattr(event_routes, "STREAM_S", 0)
     fleet.report(change("a link", near=ip(1), far=ip(2)))
     description = json.loads(fetch(url, "/v1/openapi.json").body)
@@ -73,8 +73,9 @@ def test_every_described_operation_answers_as_described(url, fleet, credentials,
         }
         route = f"{path.format(**values)}?{urlencode(query)}"
         question = json.dumps(drained if "drain" in path else pairs).encode()
+        question = b'{"action": "pause"}' if "commands" in path else question
         body = None if method == "get" else TRACE if "traces" in path else question
-        response = fetch(url, route, body, Authorization=bearer(credentials))
+        response = fetch(url, route, body, Authorization=f"Bearer {fleet.grant('x', 'operate')}")
         assert response.status == 200, (route, response.body)
         assert response.headers["Map-Version"] == ("2" if "{version}" in path else None)
         if content := operation["responses"]["200"]["content"].get("application/json"):
@@ -145,7 +146,7 @@ def test_only_reading_on_loopback_is_free(url, credentials):
 
 def test_beyond_loopback_needs_tls_and_the_token(serve, fleet, credentials, tmp_path, monkeypatch):
     with pytest.raises(InputError, match="needs credentials"):
-        access.Access("0.0.0.0", None)
+        access.Access("0.0.0.0", None, list)
     monkeypatch.setattr(access, "is_loopback", lambda host: False)
     url = serve(fleet)
     assert url.startswith("https://")

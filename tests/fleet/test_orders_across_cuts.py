@@ -28,7 +28,10 @@ def cut(tmp_path):
 
 def test_a_reload_reads_the_files_beyond_the_link(cut):
     fleet, far, _ = cut
-    assert fleet.operator().ask(calls.RELOAD_FROM, far).source == far
+    assert (
+        fleet.operator().ask(calls.COMMAND, calls.Order(calls.Command.RELOAD, source=far)).source
+        == far
+    )
     assert "Nothing to reload" in fleet.site.run("round", "reload", CONFIG)
 
 

@@ -8,7 +8,7 @@ from hopfleet.planner.probing import Progress
 from hopfleet.shard.shard import Shard
 
 
-def trace_live(network, *batches, out):
+def trace_live(network, *batches, out, look=0, took=None):
     """The run, and the trace of each (vantage, target). Those of a batch start at once."""
     traces = []
 
@@ -18,9 +18,12 @@ def trace_live(network, *batches, out):
 
         async def run(self):
             for pairs in batches:
+                began = self.prober.now
                 names = [(network.vantage_name(vantage), target) for vantage, target in pairs]
-                for trace in [shards[0].trace(*pair) for pair in names]:
+                for trace in [shards[0].trace(*pair, look) for pair in names]:
                     traces.append(await trace)
+                if took is not None:
+                    took.append(self.prober.now - began)
             await self.prober.sleep(5)
 
         async def catch_up(self):

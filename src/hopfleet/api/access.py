@@ -1,17 +1,24 @@
 """Who may ask what. Reading on loopback is free; everything else needs a token that allows it."""
 
+import asyncio
 import hmac
+import math
 import ssl
+import time
 from base64 import b64decode
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from pathlib import Path
 
 from aiohttp import web
 
+from hopfleet.core.access import FOLLOW_S, Entry
 from hopfleet.core.errors import InputError
 from hopfleet.net.identity import coordinator_file
 from hopfleet.net.network import is_loopback, join_address, split_address, tls_context
-from hopfleet.net.tokens import Scope, accepted_tokens, token_file
+from hopfleet.net.tokens import NAMED_PREFIX, Scope, accepted_tokens, digest_of, token_file
+
+LOOKUP_TIMEOUT_S = 3.0
 
 
 def api_url(listen: str, replica: str | None = None) -> str:
@@ -24,7 +31,11 @@ def api_url(listen: str, replica: str | None = None) -> str:
 
 
 class Access:
-    def __init__(self, host: str, credentials: Path | None) -> None:
+    def __init__(
+        self, host: str, credentials: Path | None, entries: Callable[[], Awaitable[list[Entry]]]
+    ) -> None:
+        self._entries, self._named = entries, dict[str, Entry]()
+        self._asking, self._asked_at = asyncio.Lock(), -math.inf
         self.tls: ssl.SSLContext | None = None
         self._tokens = accepted_tokens(credentials) if credentials else {}
         if not is_loopback(host):
@@ -36,21 +47,37 @@ class Access:
             self.tls = tls_context(coordinator_file(credentials), server=True)
             self.tls.verify_mode = ssl.CERT_NONE
 
-    def check(self, request: web.Request, reading: bool) -> None:
+    async def check(self, request: web.Request, needed: Scope) -> str:
+        """Return who asks, for the log."""
+        reading = needed is Scope.READ
         # The Host test keeps out a web page that points its own name at loopback.
         if reading and not self.tls and is_loopback(_named_host(request)):
-            return
-        needed = Scope.READ if reading else Scope.TRACE
-        reason = f"this needs the token in the credentials' {token_file(Path(), needed)}"
-        if (scope := self._scope(_offered(request, reading))) is None:
+            return "a local reader"
+        wanted = f"a token with the scope `{needed.name.lower()}`"
+        if needed <= Scope.TRACE:
+            wanted = f"the token in the credentials' {token_file(Path(), needed)}, or {wanted}"
+        reason = f"this needs {wanted}"
+        if (holder := await self._holder(_offered(request, reading))) is None:
             challenge = 'Basic realm="hopfleet"' if reading else "Bearer"
             raise web.HTTPUnauthorized(reason=reason, headers={"WWW-Authenticate": challenge})
+        name, scope = holder
         if scope < needed:
             raise web.HTTPForbidden(reason=reason)
+        return f"{name} at {request.remote}"
 
-    def _scope(self, offered: bytes) -> Scope | None:
-        tokens = self._tokens.items()
-        return next((scope for each, scope in tokens if hmac.compare_digest(offered, each)), None)
+    async def _holder(self, offered: bytes) -> tuple[str, Scope] | None:
+        for token, scope in self._tokens.items():
+            if hmac.compare_digest(offered, token):
+                return str(token_file(Path(), scope)), scope
+        if not offered.startswith(NAMED_PREFIX):
+            return None
+        # A server that cannot tell whether a token is revoked accepts none.
+        async with asyncio.timeout(LOOKUP_TIMEOUT_S), self._asking:
+            if (now := time.monotonic()) > self._asked_at + FOLLOW_S:
+                self._named = {each.digest: each for each in await self._entries()}
+                self._asked_at = now
+        entry = self._named.get(digest_of(offered))
+        return (entry.key, Scope[entry.scope.upper()]) if entry and not entry.revoked else None
 
 
 def _named_host(request: web.Request) -> str:

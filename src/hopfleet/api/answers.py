@@ -1,15 +1,18 @@
 """The API's own JSON. The answers to questions about a map are in `maps.answers`."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta
+
+from hopfleet.maps.answers import Kind
 
 VERSION_HEADER, ID_HEADER = "Map-Version", "Map-Id"  # on every answer that comes from a map
 
 STUDY_TIMEOUT_S = 1800.0  # for a question that goes through all paths of a large map
 # In one request or answer.
 MAX_PATHS, MAX_COMPARED, MAX_STRANDED = 20_000, 250_000, 1_000_000
+MAX_TRACED = 10_000  # pairs, by one command
 
 
 class Problem(msgspec.Struct):
@@ -52,9 +55,15 @@ class DrainRequest(msgspec.Struct, forbid_unknown_fields=True):
     links: tuple[tuple[str, str], ...] = ()  # near and far
 
 
+class CommandRequest(msgspec.Struct, forbid_unknown_fields=True):
+    action: Literal["start", "pause", "resume", "cancel", "reload"]
+    source: str | None = None  # for a reload: take this replica's files as they are
+
+
 class TraceRequest(msgspec.Struct, forbid_unknown_fields=True):
     vantage: str
-    target: str
+    target: str  # an address or a prefix
+    thorough: bool = False  # wait until an end in silence is certain
 
 
 class LiveHop(msgspec.Struct):
@@ -64,6 +73,10 @@ class LiveHop(msgspec.Struct):
     outcome: str
     code: int
     mpls_labels: tuple[int, ...]
+    router: str | None = None  # if the map knows it: its inventory name, or its lowest address
+    name: str | None = None  # in the inventory
+    asn: int | None = None
+    unmapped: bool = False  # its router is not on the map's path
 
 
 class LiveTrace(msgspec.Struct):
@@ -75,6 +88,10 @@ class LiveTrace(msgspec.Struct):
     basis: str | None = None  # what that rests on
     candidates: list[str] = []  # for it, where two readings fit
     loop: list[int] = []  # the hops of its first turn
+    provisional: bool = False  # a late reply, or a router further on, may yet change the end
+    map: int | None = None  # the one that it is compared with, if that has the pair
+    prefix: str | None = None  # the target there
+    changes: list[Kind] = []  # since then
 
 
 class LoadSeries(msgspec.Struct):

@@ -6,9 +6,11 @@ from contextlib import AbstractAsyncContextManager, asynccontextmanager
 from pathlib import Path
 from typing import Protocol
 
+from hopfleet.core.access import Entry
 from hopfleet.core.addresses import Address
 from hopfleet.core.errors import InputError
 from hopfleet.core.events import Monitoring
+from hopfleet.core.orders import Obeyed, Order
 from hopfleet.core.probes import Result
 from hopfleet.core.status import FleetStatus
 from hopfleet.events.log import EventLog, Page, Query
@@ -37,8 +39,13 @@ class Backend(Protocol):
     async def status(self) -> FleetStatus | None:
         """None when there is no fleet."""
 
-    async def trace(self, vantage: str, target: Address) -> list[Result]:
-        """A live traceroute under the fleet's leases."""
+    async def trace(self, vantage: str, target: Address, look: int) -> list[Result]:
+        """A live traceroute. Unless it is 0, `look` silent hops end it provisionally."""
+
+    async def command(self, order: Order) -> Obeyed: ...
+
+    async def access(self) -> list[Entry]:
+        """As a majority of the replicas has it now."""
 
     async def events(self, query: Query) -> Page: ...
 
@@ -47,6 +54,12 @@ class Backend(Protocol):
 
 
 class _NoFleet:
+    async def command(self, order: Order) -> Obeyed:
+        raise InputError("this is a saved map, with no fleet")
+
+    async def access(self) -> list[Entry]:
+        return []
+
     async def events(self, query: Query) -> Page:
         return Page()
 
@@ -56,7 +69,7 @@ class _NoFleet:
     async def status(self) -> None:
         return None
 
-    async def trace(self, vantage: str, target: Address) -> list[Result]:
+    async def trace(self, vantage: str, target: Address, look: int) -> list[Result]:
         raise InputError("a live trace needs a running fleet, and this is a saved map")
 
 

@@ -13,12 +13,15 @@ from hopfleet.api.feed import Feed
 from hopfleet.api.history import Recorder
 from hopfleet.api.library import Library
 from hopfleet.core.errors import InputError
+from hopfleet.net.tokens import Scope
 
 T = TypeVar("T")
 Handler: TypeAlias = Callable[..., Awaitable[Any]]
 
 TIMEOUT_S = 120.0  # a map may first have to be fetched from another replica
 MAX_QUESTION_BYTES = 1 << 26
+CALLER = web.RequestKey("caller", str)
+COMMANDS = "/v1/commands"
 
 
 @dataclass
@@ -62,6 +65,8 @@ class Route:
             if p.name != "body"
         ]
         self.only_reads = method == "GET" or path.startswith("/v1/maps/")  # a map never changes
+        acting = Scope.OPERATE if path == COMMANDS else Scope.TRACE
+        self.scope = Scope.READ if self.only_reads else acting
         self.query = msgspec.defstruct("Query", fields)
 
     async def arguments(self, request: web.Request) -> dict[str, Any]:

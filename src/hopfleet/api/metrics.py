@@ -94,6 +94,8 @@ def _fleet(status: FleetStatus) -> Iterator[Metric]:
     replicas = {replica.name: replica.state == "up" for replica in status.replicas}
     yield _family("agent_up", "Whether the agent is asking for work.", "agent", agents)
     yield _family("replica_up", "Whether the replica is serving.", "replica", replicas)
+    workers = {worker.name: worker.state in ("up", "slow") for worker in status.workers}
+    yield _family("worker_up", "Whether the worker can take work.", "worker", workers)
     deaf = {agent.name: agent.deaf for agent in status.agents}
     yield _family("agent_deaf", "Whether its probes draw no replies at all.", "agent", deaf)
     for name, meaning in ("disk_free_bytes", "Room on its disk."), ("disk_bytes", "Its size."):

@@ -14,19 +14,17 @@ from aiohttp import web
 from aiohttp.abc import AbstractStreamWriter
 from msgspec import Meta
 
-from hopfleet.api import answers, event_routes, metrics
+from hopfleet.api import answers, event_routes, metrics, trace_routes
 from hopfleet.api.answers import STUDY_TIMEOUT_S
-from hopfleet.api.calls import Call, Routes
+from hopfleet.api.calls import CALLER, COMMANDS, Call, Routes
 from hopfleet.api.library import LOOKUP_TIMEOUT_S
-from hopfleet.api.live import live_trace
-from hopfleet.core import addresses
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Router, Vantage
+from hopfleet.core.orders import Command, Obeyed, Order
 from hopfleet.core.status import FleetStatus
 from hopfleet.events.touching import with_events
 from hopfleet.inputs import parse_pairs
 from hopfleet.inputs.fields import MAX_ASN
-from hopfleet.inputs.targets import UNROUTABLE
 from hopfleet.maps import questions, traffic
 from hopfleet.maps.answers import (
     AutonomousSystem,
@@ -73,7 +71,7 @@ Since: TypeAlias = Annotated[
 ]
 
 
-ROUTES = Routes(event_routes.ROUTES)
+ROUTES = Routes(event_routes.ROUTES + trace_routes.ROUTES)
 route = ROUTES.add
 
 
@@ -160,8 +158,7 @@ async def path(
     events = await call.feed.known()
 
     def question(map_: Map) -> DetailedRoute:
-        found = detailed_route(map_, vantage, target, explain)
-        return with_events(found, events, map_.manifest.started)
+        return with_events(map_, detailed_route(map_, vantage, target, explain), events)
 
     return await call.ask(question)
 
@@ -342,16 +339,14 @@ async def history(call: Call) -> answers.History:
     return call.recorder.history()
 
 
-@route("/v1/traces", method="POST")
-async def trace(call: Call, body: answers.TraceRequest) -> answers.LiveTrace:
-    """A traceroute, now, under the fleet's leases. It enters no map."""
-    try:
-        target = addresses.parse(body.target.strip())
-    except ValueError as error:
-        raise InputError(str(error)) from None
-    if target in UNROUTABLE:
-        raise InputError(f"{addresses.text(target)} is local or multicast, so no path leads to it")
-    return live_trace(body.vantage, target, await call.backend.trace(body.vantage, target))
+@route(COMMANDS, method="POST", timeout_s=STUDY_TIMEOUT_S)
+async def command(call: Call, body: answers.CommandRequest) -> Obeyed:
+    """What `hopfleet round` does."""
+    if body.source and body.action != "reload":
+        raise InputError("`source` goes with a reload")
+    return await call.backend.command(
+        Order(Command(body.action), call.request[CALLER], body.source)
+    )
 
 
 @route(HEALTH)

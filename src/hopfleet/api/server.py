@@ -15,7 +15,7 @@ from hopfleet.api import openapi
 from hopfleet.api.access import Access
 from hopfleet.api.answers import ID_HEADER, VERSION_HEADER, Problem
 from hopfleet.api.backend import Backend
-from hopfleet.api.calls import Call, Route
+from hopfleet.api.calls import CALLER, Call, Route
 from hopfleet.api.connections import IDLE_S, IdleConnections
 from hopfleet.api.feed import Feed
 from hopfleet.api.history import SAMPLE_S, Recorder
@@ -25,6 +25,7 @@ from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.maps.checksums import Damaged
 from hopfleet.net import join_address, split_address
 from hopfleet.net.network import listen_host
+from hopfleet.net.tokens import Scope
 
 MAX_BODY_BYTES = 4096
 SHUTDOWN_S = 0.25  # for requests in flight
@@ -46,7 +47,7 @@ async def serving(
 ) -> AsyncIterator[str]:
     """Serve on HOST:PORT while the block runs, and yield the URL."""
     host, port = split_address(listen)
-    access = Access(host, credentials)
+    access = Access(host, credentials, backend.access)
     server = _Server(backend, access)
     runner = web.AppRunner(
         server.app(), access_log=None, shutdown_timeout=SHUTDOWN_S, keepalive_timeout=IDLE_S
@@ -76,15 +77,14 @@ class _Server:
         self.backend, self.access = backend, access
         self.library, self.recorder, self.feed = Library(backend), Recorder(), Feed(backend)
         self.idle = IdleConnections()
-        self._questions: set[web.AbstractRoute] = set()
+        self._scopes: dict[web.AbstractRoute, Scope] = {}
 
     def app(self) -> web.Application:
         app = web.Application(middlewares=[self._guard], client_max_size=MAX_BODY_BYTES)
         for route in ROUTES:
             for method in ("GET", "HEAD") if route.method == "GET" else (route.method,):
                 added = app.router.add_route(method, route.path, partial(self._answer, route))
-                if route.only_reads:
-                    self._questions.add(added)
+                self._scopes[added] = route.scope
         app.router.add_get("/v1/openapi.json", _description)
         app.router.add_get("/", _index)
         app.router.add_static("/page", PAGE)
@@ -107,9 +107,10 @@ class _Server:
     async def _guard(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         self.idle.answering(request)
         try:
-            is_question = request.match_info.route in self._questions
+            usual = Scope.READ if request.method in ("GET", "HEAD") else Scope.TRACE
             if request.path != HEALTH:
-                self.access.check(request, is_question or request.method in ("GET", "HEAD"))
+                needed = self._scopes.get(request.match_info.route, usual)
+                request[CALLER] = await self.access.check(request, needed)
             return await handler(request)
         except _PROBLEMS as error:
             return _problem(error)

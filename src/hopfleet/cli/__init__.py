@@ -8,6 +8,7 @@ from typing import Annotated
 import typer
 
 from hopfleet.cli import (
+    access,
     credentials,
     demo,
     events,
@@ -18,6 +19,7 @@ from hopfleet.cli import (
     panel,
     serve,
     simulate,
+    trace,
 )
 from hopfleet.core.errors import InputError, complaint
 from hopfleet.core.release import RELEASE
@@ -63,5 +65,18 @@ def main() -> None:
 
 
 # In the order in which --help lists them
-for family in demo, fleet, operate, events, credentials, maps, serve, simulate, panel, lab:
+for family in (
+    demo,
+    fleet,
+    operate,
+    events,
+    trace,
+    credentials,
+    access,
+    maps,
+    serve,
+    simulate,
+    panel,
+    lab,
+):
     app.add_typer(family.app)

@@ -69,8 +69,8 @@ def path(
         else:
             map_ = source.open(lazy=True)
             answers = [detailed_route(map_, name, target, explain) for name in vantage]
-            events, began = source.event_page(Query(limit=MAX_KEPT)).events, map_.manifest.started
-            answers = [with_events(route, events, began) for route in answers]
+            events = source.event_page(Query(limit=MAX_KEPT)).events
+            answers = [with_events(map_, route, events) for route in answers]
         show(answers, as_json, lambda it: [*render.detailed_route(it, explain), *since_mapped(it)])
     else:
         raise InputError("give either --vantage NAME ADDRESS [--explain], or --pairs FILE")

@@ -1,7 +1,8 @@
 """Commands against a running fleet."""
 
+import os
+import socket
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal
 
@@ -10,11 +11,11 @@ import typer
 from hopfleet.cli.options import AsJson, ConfigFile, Coordinators, Credentials, SavedStateDir, show
 from hopfleet.cli.sources import Apis, Source, find_fleet
 from hopfleet.core.errors import InputError
+from hopfleet.core.orders import Command, Order
 
 if TYPE_CHECKING:
     from hopfleet.coordinator.operator import Operator
 
-TRACES_AT_ONCE = 8
 
 app = typer.Typer()
 
@@ -23,7 +24,7 @@ State = Annotated[
 ]
 
 
-def _operator(
+def find_operator(
     config: Path | None, state: Path | None, addresses: list[str] | None, credentials: Path | None
 ) -> "Operator":
     from hopfleet.coordinator.operator import Operator
@@ -32,6 +33,11 @@ def _operator(
         fleet = find_fleet(config, state, "--coordinator")
         addresses, credentials = addresses or fleet.coordinators, credentials or fleet.credentials
     return Operator(addresses, credentials)
+
+
+def whoami() -> str:
+    """Operators share a certificate, so the log has only their word for this."""
+    return f"{os.environ.get('USER') or os.getuid()}@{socket.gethostname()} with operator.pem"
 
 
 @app.command()
@@ -64,7 +70,7 @@ def status(
         if not credentials and (config or state):
             credentials = find_fleet(config, state, "--api").credentials
         return show([Client(api, credentials).status()], as_json, render.status)
-    fleet = _operator(config, state, coordinator, credentials)
+    fleet = find_operator(config, state, coordinator, credentials)
     if identities:
         loads = fleet.ask(calls.IDENTITIES, None)
         show([loads], as_json, lambda _: render.routers(loads, time.time()))
@@ -78,6 +84,7 @@ def round_(
     config: ConfigFile = None,
     state: State = None,
     coordinator: Coordinators = None,
+    api: Apis = None,
     credentials: Credentials = None,
     wait: Annotated[
         bool, typer.Option("--wait", help="Return once the round's map is published.")
@@ -98,7 +105,7 @@ def round_(
     A cancelled round publishes what it has saved. A reload takes the files of the replica where
     they were edited. Budgets and the blocklist apply at once, new vantages once the shards have
     restarted, and targets from the next round. Only a reload lifts a block or raises a budget,
-    and it says so.
+    and it says so. With --api it needs no certificate, but a HOPFLEET_TOKEN that may operate.
     """
     from hopfleet.control.tenure import TERM_S
     from hopfleet.coordinator import calls, render
@@ -108,13 +115,17 @@ def round_(
         raise InputError("--dry-run goes with `round start`")
     if replica and action != "reload":
         raise InputError("--from goes with `round reload`")
-    fleet = _operator(config, state, coordinator, credentials)
-    if dry_run:
-        return show([fleet.ask(calls.FORECAST, None)], as_json, render.forecast)
-    if replica:
-        obeyed = fleet.ask(calls.RELOAD_FROM, replica)
+    if api and (dry_run or wait):
+        raise InputError("--dry-run and --wait need an operator's credentials, and not --api")
+    if api:
+        from hopfleet.client import Client
+
+        obeyed = Client(api, credentials).command(action, replica)
     else:
-        obeyed = fleet.ask(calls.COMMAND, calls.Command(action))
+        fleet = find_operator(config, state, coordinator, credentials)
+        if dry_run:
+            return show([fleet.ask(calls.FORECAST, None)], as_json, render.forecast)
+        obeyed = fleet.ask(calls.COMMAND, Order(Command(action), whoami(), replica))
     number, source = obeyed.round, obeyed.source
     said = {
         "start": f"Round {number} has started.",
@@ -131,35 +142,6 @@ def round_(
         said += f" Map {number} is published."
     answer = {"action": action, "round": number, "published": wait, "source": source}
     show([answer | {"notes": obeyed.notes}], as_json, lambda _: [said, *obeyed.notes])
-
-
-@app.command()
-def trace(
-    target: Annotated[str, typer.Argument(help="An IPv6 address.")],
-    vantage: Annotated[
-        list[str], typer.Option(metavar="NAME", help="An agent to trace from. Repeat it for each.")
-    ],
-    config: ConfigFile = None,
-    state: State = None,
-    api: Apis = None,
-    credentials: Credentials = None,
-    as_json: AsJson = False,
-) -> None:
-    """Trace a path now, under the running fleet's leases. The result enters no map."""
-    from hopfleet.api.render import live_trace
-    from hopfleet.client import Client
-
-    if not (api and credentials):
-        fleet = find_fleet(config, state, "--api")
-        api, credentials = api or fleet.apis, credentials or fleet.credentials
-    if not api:
-        raise InputError("a live trace goes through the HTTP API, and this fleet serves none")
-    with ThreadPoolExecutor(TRACES_AT_ONCE) as pool:
-        asked = [pool.submit(Client(api, credentials).trace, name, target) for name in vantage]
-        for answer in asked:
-            show([] if answer.exception() else [answer.result()], as_json, live_trace)
-    for answer in asked:  # one that failed has not held back the others
-        answer.result()
 
 
 @app.command()

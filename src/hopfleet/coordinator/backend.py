@@ -11,13 +11,17 @@ from typing import TypeVar
 from hopfleet.coordinator import calls, reporting
 from hopfleet.coordinator.catalogue import Catalogue
 from hopfleet.coordinator.config import Config
+from hopfleet.coordinator.detours import Route
+from hopfleet.coordinator.operator import ANSWER_TIMEOUT_S
 from hopfleet.coordinator.state import LEADER
 from hopfleet.coordinator.status import gather_status
 from hopfleet.coordinator.view import ASK_TIMEOUT_S, View
 from hopfleet.core import addresses
+from hopfleet.core.access import Entry
 from hopfleet.core.bookings import TRACE_TIMEOUT_S
 from hopfleet.core.errors import InputError
 from hopfleet.core.events import Monitoring
+from hopfleet.core.orders import Obeyed, Order
 from hopfleet.core.probes import Result
 from hopfleet.core.status import FleetStatus
 from hopfleet.events.log import Page, Query
@@ -63,6 +67,24 @@ class FleetBackend:
     async def status(self) -> FleetStatus:
         return await gather_status(self._view)
 
+    async def command(self, order: Order) -> Obeyed:
+        """It is given once: only the search for the leader is repeated."""
+        leader = await _patiently(self._leader)
+        try:
+            return await leader.call(calls.COMMAND, order, ANSWER_TIMEOUT_S)
+        except Refused as error:
+            raise InputError(str(error)) from None
+
+    async def _leader(self) -> Route:
+        await (view := self._view).refresh()
+        leader = view.client(seat.address) if (seat := view.seats.get(LEADER)) else None
+        if leader is None or not await leader.call(calls.LEADS, None, ASK_TIMEOUT_S):
+            raise Unavailable("the fleet has no leader")
+        return leader
+
+    async def access(self) -> list[Entry]:
+        return list((await self._view.store.access()).values())
+
     async def events(self, query: Query) -> Page:
         return await reporting.ask_leader(self._view, reporting.READ, query)
 
@@ -72,9 +94,9 @@ class FleetBackend:
                 return await reporting.ask_leader(self._view, reporting.MONITORING, None)
         return None
 
-    async def trace(self, vantage: str, target: addresses.Address) -> list[Result]:
+    async def trace(self, vantage: str, target: addresses.Address, look: int = 0) -> list[Result]:
         await _patiently(self._ask_for_workers)
-        return await _patiently(partial(self._trace, vantage, target))
+        return await _patiently(partial(self._trace, calls.Trace(vantage, target, look)))
 
     async def _ask_for_workers(self) -> None:
         await (view := self._view).refresh()
@@ -84,13 +106,13 @@ class FleetBackend:
         if leader is None or not await leader.call(calls.TAKE_INPUTS, None, TRACE_TIMEOUT_S):
             raise Unavailable("the fleet has not read its input files yet")
 
-    async def _trace(self, vantage: str, target: addresses.Address) -> list[Result]:
+    async def _trace(self, trace: calls.Trace) -> list[Result]:
         await self._view.refresh()
         seat = next(filter(None, self._view.shards()), None)
         if seat is None:
             raise Unavailable("no shard is running just now, so nothing can lease the probes")
         return await self._view.client(seat.address).call(
-            calls.TRACE, calls.Trace(vantage, target), TRACE_TIMEOUT_S + REFUSAL_S
+            calls.TRACE, trace, TRACE_TIMEOUT_S + REFUSAL_S
         )
 
 

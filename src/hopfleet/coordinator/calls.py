@@ -1,18 +1,19 @@
 """The remote calls that replicas and their workers answer, apart from the stores' own."""
 
-from enum import StrEnum
-from typing import Annotated
+from typing import Annotated, cast
 
 import msgspec
 
 from hopfleet.control.tenure import Vacancy
 from hopfleet.coordinator.machines import Machine
 from hopfleet.coordinator.state import Duty, Tally
+from hopfleet.core.access import Entry
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import Booking, Slots
 from hopfleet.core.directory import Directory
 from hopfleet.core.history import Memory
 from hopfleet.core.job import Copy
+from hopfleet.core.orders import Command, Obeyed, Order
 from hopfleet.core.probes import Result
 from hopfleet.core.reports import RouterLoad, ShardStatus
 from hopfleet.core.status import FleetStatus, Forecast
@@ -26,23 +27,10 @@ _STAFF = Role.COORDINATOR, Role.OPERATOR
 _ROUTED = *PLANNERS, Role.OPERATOR
 
 
-class Command(StrEnum):
-    START = "start"
-    PAUSE = "pause"
-    RESUME = "resume"
-    CANCEL = "cancel"
-    RELOAD = "reload"
-
-
 class Trace(msgspec.Struct):
     vantage: str
     target: Address
-
-
-class Obeyed(msgspec.Struct):
-    round: int  # the latest
-    source: str | None = None  # the replica whose files a reload has read, if any were edited
-    notes: tuple[str, ...] = ()  # what that lifts, and which copies are out of date
+    look: int = 0  # silent hops that end it provisionally; 0 to wait for certainty
 
 
 class Health(msgspec.Struct):
@@ -119,8 +107,12 @@ class ShardReport(msgspec.Struct):
 
 
 # Replicas. Only the leader takes a command.
-COMMAND = Method("replica.command", Command, Obeyed, callers=_STAFF)
-RELOAD_FROM = Method("replica.reload_from", str, Obeyed, callers=_STAFF)
+COMMAND: Method[Command | Order, Obeyed] = Method(
+    "replica.command", cast(type, Command | Order), Obeyed, callers=_STAFF
+)
+ACCESS: Method[Entry | None, list[Entry]] = Method(
+    "replica.access", cast(type, Entry | None), list[Entry], callers=_STAFF
+)
 FLEET_STATUS = Method("replica.status", type(None), FleetStatus, callers=_STAFF)
 FORECAST = Method("replica.forecast", type(None), Forecast, callers=_STAFF)
 IDENTITIES = Method(
@@ -144,7 +136,7 @@ BRIEF = Method("worker.brief", Briefing, WorkerReport)
 OFFER = Method("worker.offer", Offer, type(None))
 
 # All that a replica passes on for an operator, since it does so with its own certificate.
-FOR_OPERATORS = COMMAND, RELOAD_FROM, FLEET_STATUS, FORECAST, IDENTITIES, LEADS
+FOR_OPERATORS = COMMAND, ACCESS, FLEET_STATUS, FORECAST, IDENTITIES, LEADS
 
 # Shards and the keeper. The number is the round that the caller means.
 LEAVE = Method("role.leave", int, type(None))

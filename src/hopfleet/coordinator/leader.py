@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from hopfleet.control.tenure import Tenure, TenureLost
 from hopfleet.coordinator import chores, loading
-from hopfleet.coordinator.calls import CREW, Command, Obeyed
+from hopfleet.coordinator.calls import CREW
 from hopfleet.coordinator.catalogue import Catalogue
 from hopfleet.coordinator.processes import Crashed, Died, ForkServer
 from hopfleet.coordinator.recovery import fence_loaders, reminded, squared
@@ -29,6 +29,7 @@ from hopfleet.coordinator.view import View
 from hopfleet.core.errors import HopfleetError, InputError, complaint
 from hopfleet.core.history import MAX_KEPT, Kept, Memory, last_editions, next_edition
 from hopfleet.core.job import Schedule
+from hopfleet.core.orders import Command, Obeyed, Order
 from hopfleet.net import Refused, Unavailable
 from hopfleet.relay.calls import BLOCKS, KEPT, MEMORIES, Enquiry
 from hopfleet.store import Fenced, Lost, NotKept, Pause
@@ -82,7 +83,9 @@ class Leader:
         doubts = self._await_unread(), self._heed_agents()
         await together([self._lead(), *doubts, *watches, saving, pruning])
 
-    async def command(self, command: Command, source: str | None = None) -> Obeyed:
+    async def command(self, order: Order) -> Obeyed:
+        command, source = order.command, order.source
+        log.info("%s asked to %s", order.by, command)
         notes: tuple[str, ...] = ()
         if command is Command.START:
             self._check_idle()
@@ -106,7 +109,6 @@ class Leader:
                 raise Refused(
                     f"the {command} is in force, but no majority of the replicas has saved it yet"
                 ) from None
-        log.info("the operator asked to %s", command)
         return Obeyed(self._state.latest_round, source, notes)
 
     async def take_inputs(self) -> bool:

@@ -10,6 +10,7 @@ from pathlib import Path
 from hopfleet.coordinator import calls
 from hopfleet.coordinator.detours import Route
 from hopfleet.core.errors import HopfleetError
+from hopfleet.core.orders import SAFE_TO_REPEAT, Command, Order
 from hopfleet.net import Method, RpcError, TlsNetwork, Unavailable, operator_file
 from hopfleet.net.wire import Reply, Request
 
@@ -18,8 +19,6 @@ REACH_TIMEOUT_S = 3.0
 ANSWER_TIMEOUT_S = 600.0  # reading 20 million targets takes minutes
 RETRY_S = 0.25
 REFERRAL_S = 1.0  # without a leader, after which a follower is asked who leads
-
-_SAFE_TO_REPEAT = calls.Command.PAUSE, calls.Command.RESUME
 
 
 class Operator:
@@ -71,10 +70,8 @@ class Operator:
                 try:
                     return await _unless_deposed(call, leader, others, route_to)
                 except Unavailable as error:
-                    if (
-                        method in (calls.COMMAND, calls.RELOAD_FROM)
-                        and request not in _SAFE_TO_REPEAT
-                    ):
+                    command = request.command if isinstance(request, Order) else request
+                    if isinstance(command, Command) and command not in SAFE_TO_REPEAT:
                         raise Unavailable(
                             f"{error}; `hopfleet status` shows what was done"
                         ) from None

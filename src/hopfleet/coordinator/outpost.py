@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from hopfleet.control.tenure import TERM_S, Vacancy
 from hopfleet.coordinator import calls
+from hopfleet.coordinator.admission import bar_revoked
 from hopfleet.coordinator.config import Config, Worker
 from hopfleet.coordinator.crew import ANSWER_S, CALL_S, SILENT_S
 from hopfleet.coordinator.fitness import CHECK_S, FAR_S, PATIENCE, try_disk
@@ -67,7 +68,8 @@ class _Outpost:
             await server.listen(self._me.address)
             watches = self._children.watch(), self._speedometer.run(), self._keep_checking()
             chores = self._relay.run(), self._keep_sweeping(), self._keep_telling(tell)
-            await together([*map(self._keep_calling, self._replicas), *watches, *chores])
+            barring = bar_revoked(server, self._config.store(self._me.name))
+            await together([*map(self._keep_calling, self._replicas), *watches, *chores, barring])
 
     async def _keep_calling(self, replica: Client) -> NoReturn:
         joining = calls.Joining(self._me.name, self._me.address)

@@ -14,6 +14,7 @@ import msgspec
 
 from hopfleet.control.tenure import TERM_S, Tenure, TenureLost, Vacancy, claim, wait_for_vacancy
 from hopfleet.coordinator import calls, loading
+from hopfleet.coordinator.admission import bar_revoked, change_access
 from hopfleet.coordinator.blocklists import Blocklists, read_blocks
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.copies import look
@@ -32,6 +33,7 @@ from hopfleet.coordinator.worker import start_role
 from hopfleet.core.directory import Directory
 from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.job import Copy
+from hopfleet.core.orders import Command, Obeyed, Order
 from hopfleet.core.release import RELEASE
 from hopfleet.core.status import Forecast
 from hopfleet.net import Peer, Refused, Server, Unavailable
@@ -114,7 +116,7 @@ class _Replica:
         server.handle(calls.FORECAST, self._forecast)
         server.handle(calls.LEADS, lambda *_: bool(self._leader and self._leader.leads))
         server.handle(calls.COMMAND, lambda command, _: self._command(command))
-        server.handle(calls.RELOAD_FROM, lambda name, _: self._command(calls.Command.RELOAD, name))
+        server.handle(calls.ACCESS, lambda entry, _: change_access(view.store, entry))
         server.handle(calls.TAKE_INPUTS, lambda *_: self._as_leader(Leader.take_inputs))
         await server.listen(self._me.address)
         with closing(store):
@@ -124,6 +126,7 @@ class _Replica:
                         store.run(),
                         view.follow(),
                         relay.run(),
+                        bar_revoked(server, view.store),
                         self._keep_roster(),
                         self._fitness.run(),
                         self._watch_own_member(),
@@ -201,8 +204,9 @@ class _Replica:
                 self._has_member = True
             await asyncio.sleep(MEMBER_POLL_S)
 
-    async def _command(self, command: calls.Command, source: str | None = None) -> calls.Obeyed:
-        return await self._as_leader(lambda leader: leader.command(command, source))
+    async def _command(self, given: Command | Order) -> Obeyed:
+        order = given if isinstance(given, Order) else Order(given)
+        return await self._as_leader(lambda leader: leader.command(order))
 
     async def _as_leader(self, act: Callable[[Leader], Awaitable[T]]) -> T:
         if self._leader is None or not self._leader.leads:

@@ -284,7 +284,7 @@ class _ShardWorker(_Worker):
         if self._traces >= MAX_TRACES:
             raise Unavailable(f"{MAX_TRACES} live traces are running already")
         try:
-            results = self.planner.trace(trace.vantage, trace.target)
+            results = self.planner.trace(trace.vantage, trace.target, trace.look)
         except InputError as error:
             raise Refused(str(error)) from None
         began = monotonic()

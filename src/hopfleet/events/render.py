@@ -55,7 +55,8 @@ def in_full(event: Event) -> Iterator[str]:
     ]
     if example := event.example:
         lines.append(f"{example.vantage} to {example.target} in {example.prefix}:")
-        ways = ([each or "*" for each in hops] for hops in (example.before, example.after))
+        # A round asks few hops of one flow, so a gap in the earlier path need be no silence.
+        ways = [each or "?" for each in example.before], [each or "*" for each in example.after]
         rows = [(f"{n:3}", *both) for n, both in enumerate(zip_longest(*ways, fillvalue=""), 1)]
         lines += table([("hop", "before", "after"), *rows])
     yield from (f"      {each}" for each in lines)

@@ -1,28 +1,66 @@
-"""Which events concern a path that a map shows."""
+"""Which events concern a map's path, and which paths an event concerns."""
 
 from collections.abc import Iterable
+from itertools import pairwise
 
+import numpy as np
 from msgspec.structs import replace
 
+from hopfleet.core import addresses
+from hopfleet.core.errors import InputError
 from hopfleet.core.events import Event, Kind
-from hopfleet.maps.answers import DetailedRoute
+from hopfleet.maps.answers import DetailedRoute, Pair
+from hopfleet.maps.arrays import NONE
+from hopfleet.maps.drains.examples import crossing_pairs, pairs_among
+from hopfleet.maps.reader import Map
 
 MAX_TOUCHING = 20  # the latest
 
+_OF_LINKS = Kind.LINK_DOWN, Kind.LINK_UP
+_OF_REACH = Kind.UNREACHABLE, Kind.REACHABLE
 
-def with_events(route: DetailedRoute, events: Iterable[Event], began: float) -> DetailedRoute:
-    """`began` is when the map's round did: what came earlier is in the map."""
+
+def with_events(map_: Map, route: DetailedRoute, events: Iterable[Event]) -> DetailedRoute:
+    """What came before its round began is in the map."""
+    if not (events := [each for each in events if each.confirmed >= map_.manifest.started]):
+        return route
+    ends = {addresses.parse(end) for each in events for end in (each.near, each.far) if end}
+    ids = map_.address_ids(np.array([*ends], "S16"))
+    router: dict[str | None, str] = {i.address: i.router for i in map_.interfaces(ids[ids != NONE])}
     crossed = {address for hop in route.hops for address in (*hop.addresses, *hop.likely)}
-    found = [each for each in events if each.confirmed >= began and _touches(each, route, crossed)]
-    return replace(route, events=found[-MAX_TOUCHING:])
+    levels = [{each.router for each in hop.interfaces} for hop in route.hops if hop.interfaces]
+
+    def touches(event: Event) -> bool:
+        if (pair := event.example) and (pair.vantage, pair.prefix) == (route.vantage, route.prefix):
+            return True
+        named = (event.vantage, route.vantage), (event.prefix, route.prefix), (event.asn, route.asn)
+        if any(its not in (None, ours) for its, ours in named):
+            return False
+        near, far = router.get(event.near), router.get(event.far)
+        if event.far and event.kind in _OF_LINKS + _OF_REACH:  # a failure cuts both directions
+            return event.far in crossed or any(far in a and near in b for a, b in pairwise(levels))
+        is_passed = event.near in crossed or any(near in level for level in levels)
+        return is_passed or not event.near or (event.kind in _OF_REACH and bool(event.asn))
+
+    return replace(route, events=list(filter(touches, events))[-MAX_TOUCHING:])
 
 
-def _touches(event: Event, route: DetailedRoute, crossed: set[str]) -> bool:
-    if (pair := event.example) and (pair.vantage, pair.prefix) == (route.vantage, route.prefix):
-        return True
-    if event.kind in (Kind.LINK_DOWN, Kind.LINK_UP):
-        return event.far in crossed  # a router answers from the interface at the link's end
-    named = (event.vantage, route.vantage), (event.prefix, route.prefix), (event.asn, route.asn)
-    is_placed = event.near is None or event.near in crossed
-    is_everywhere = event.kind in (Kind.UNREACHABLE, Kind.REACHABLE) and (event.asn or event.prefix)
-    return all(its in (None, ours) for its, ours in named) and bool(is_placed or is_everywhere)
+def touched_pairs(map_: Map, event: Event, limit: int) -> list[Pair]:
+    """Some of them, the event's own example first."""
+    if event.kind not in _OF_LINKS and (event.prefix or event.asn):
+        vantages = [map_.vantage_id(event.vantage)] if event.vantage else range(len(map_.vantages))
+        if event.prefix:
+            prefixes = map_.targets_in(event.prefix)
+        else:
+            prefixes = np.flatnonzero(np.asarray(map_.index.prefixes.asn) == event.asn)
+        pairs = pairs_among(map_, np.array(vantages), prefixes, limit)
+    elif event.near:
+        far = event.far if event.kind in _OF_LINKS else None
+        try:
+            pairs = crossing_pairs(map_, event.near, far or "", limit)
+        except InputError:  # a link that came back after this map was made without it
+            pairs = []
+    else:
+        pairs = []
+    own = [Pair(event.example.vantage, event.example.prefix)] if event.example else []
+    return (own + [each for each in pairs if each not in own])[:limit]

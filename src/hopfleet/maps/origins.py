@@ -20,9 +20,12 @@ class Announcements:
         self._targets = PrefixTable(prefixes.key, prefixes.order), prefixes.asn
 
     def of_addresses(self, ids: Array) -> Array:
-        keys = prefix_keys(octets(self._index.addresses.address[ids]), 128)
+        return self.of_values(self._index.addresses.address[ids])
+
+    def of_values(self, addresses: Array) -> Array:
+        keys = prefix_keys(octets(addresses), 128)
         return _filled(
-            _filled(np.zeros(len(ids), np.uint32), keys, *self._routes), keys, *self._targets
+            _filled(np.zeros(len(keys), np.uint32), keys, *self._routes), keys, *self._targets
         )
 
     def of_targets(self, ids: Array) -> Array:

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections import Counter
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 from functools import partial
 from inspect import isawaitable
 from typing import Any, TypeAlias
@@ -46,6 +46,7 @@ class Server:
         self._handlers: dict[int, tuple[Method[Any, Any], Callable[..., Any], bool]] = {}
         self._listeners: list[Listener] = []
         self._connections: set[_Connection] = set()
+        self._barred: Collection[Peer] = ()
         self._by_peer: Counter[Peer] = Counter()
         self._running: set[asyncio.Future[Any]] = set()
 
@@ -68,6 +69,14 @@ class Server:
         listener, address = await self._network.listen(address, lambda: _Connection(self))
         self._listeners.append(listener)
         return address
+
+    def bar(self, peers: Collection[Peer]) -> None:
+        """From now on refuse the calls of these alone, and end the streams that they have."""
+        for connection in list(self._connections):
+            if connection._peer in peers and connection._peer not in self._barred:
+                log.warning("%s is revoked, and has been shut out", connection._peer.name)
+                connection.transport.abort()
+        self._barred = peers
 
     def close(self) -> None:
         while self._listeners:
@@ -105,7 +114,9 @@ class _Connection(Framer):
         error: Exception
         if self.transport.is_closing():
             return False
-        if entry is None and self._server._excuse:
+        if self._peer in self._server._barred:
+            error = Unavailable(f"{self._peer.name} is revoked")  # it may be let in again
+        elif entry is None and self._server._excuse:
             error = Unavailable(self._server._excuse)
         elif entry is None:
             error = Refused("unknown method: another kind of server, or another release")

@@ -1,12 +1,16 @@
 """The HTTP API's secrets, which browsers and scrapers can present, unlike a certificate."""
 
+import hashlib
 import hmac
+import secrets
 from base64 import b64decode
 from enum import IntEnum
 from pathlib import Path
 
 from hopfleet.core.errors import InputError
 
+NAMED_PREFIX = b"hopfleet_"
+TOKEN_VARIABLE = "HOPFLEET_TOKEN"
 WEBHOOK_PREFIX = b"whsec_"
 
 
@@ -15,6 +19,15 @@ class Scope(IntEnum):
 
     READ = 1
     TRACE = 2
+    OPERATE = 3  # only a named token can
+
+
+def new_token() -> str:
+    return NAMED_PREFIX.decode() + secrets.token_hex()
+
+
+def digest_of(token: bytes) -> str:
+    return hashlib.sha256(token).hexdigest()[:32]
 
 
 def token_file(directory: Path, scope: Scope) -> Path:

@@ -1,5 +1,6 @@
 """A traceroute on demand, under the same budget as the round and ahead of it."""
 
+import math
 from functools import partial
 from itertools import takewhile
 
@@ -16,18 +17,35 @@ from hopfleet.topology.trace import Trace
 
 PATIENCE_S, POLL_S = 0.5, 0.05  # between the hops that are asked past a silent one
 WITNESSES = 2  # earlier hops that are asked, twice each, whether the vantage still hears
+# A provisional end waits for a late refusal until then, but gives every probe at least so long.
+ANSWER_S, LEAST_WAIT_S = 5.0, 0.8
+
+_ASSUMED = -1  # in place of a result's id
 
 
 class _Unsent(Exception):
     pass
 
 
-async def trace_live(turns: LiveTurns, flow: Flow, name: str) -> list[Result] | HopfleetError:
-    """One result for each hop from the first, until the path ends; or why it could not be had."""
+def is_assumed(result: Result) -> bool:
+    """A silence whose probe may yet be answered. It makes its trace provisional."""
+    return result.id == _ASSUMED
+
+
+async def trace_live(
+    turns: LiveTurns, flow: Flow, name: str, look: int = 0
+) -> list[Result] | HopfleetError:
+    """One result for each hop from the first, until the path ends; or why it could not be had.
+
+    Unless `look` is 0, so many hops that do not answer promptly are a provisional end.
+    """
     until = turns.prober.now + TRACE_TIMEOUT_S
     try:
         while True:
-            results = await _walk(turns, flow, until)
+            results = await _walk(turns, flow, until, look)
+            if is_assumed(results[-1]):
+                return results
+            look = 0
             if results[-1].responder is None and not await _still_hears(turns, flow, results):
                 break
             if await _stays_silent(turns, flow, results):
@@ -55,17 +73,22 @@ def _ask(
     return turns.take(partial(turns.prober.probe, flow, hop, footprint, ("live", hop), DISCOVERY_S))
 
 
+def _ask_again(turns: LiveTurns, flow: Flow, answer: Result) -> Future[Result | None]:
+    return _ask(turns, flow, answer.hop_limit, [(answer.responder, 1.0)])
+
+
 def _sent(result: Result | None) -> Result:
     if result is None:
         raise _Unsent
     return result
 
 
-async def _walk(turns: LiveTurns, flow: Flow, until: float) -> list[Result]:
+async def _walk(turns: LiveTurns, flow: Flow, until: float, look: int) -> list[Result]:
     asked: list[Future[Result | None]] = []
     retried: set[int] = set()
-    asked_at = 0.0
-    while turns.prober.now <= until:
+    witnesses: dict[int, Future[Result | None]] = {}  # by the last hop that had answered
+    asked_at, began = 0.0, turns.prober.now
+    while (now := turns.prober.now) <= until:
         known = [_sent(each.value) for each in asked if each.done]
         answers = [each for each in known if each.responder]
         last = answers[-1].hop_limit if answers else 0
@@ -79,14 +102,32 @@ async def _walk(turns: LiveTurns, flow: Flow, until: float) -> list[Result]:
             return _up_to_end(results, trace)
         goes_on = all(each.outcome is Outcome.TIME_EXCEEDED for each in answers)
         # Only a silence is looked past: a probe that is merely queued may be the last router's.
-        is_due = len(asked) == last or (
-            last + 1 in retried and turns.prober.now > asked_at + PATIENCE_S
-        )
+        is_due = len(asked) == last or (last + 1 in retried and now > asked_at + PATIENCE_S)
+        if look and goes_on and answers and _are_quiet(asked[last:], now - PATIENCE_S):
+            if len(asked) < last + look:
+                is_due = True
+            elif last not in witnesses:
+                witnesses[last] = _ask_again(turns, flow, answers[0])
+        witness = witnesses.get(last)
+        hears = goes_on and witness and witness.done and _sent(witness.value).responder
+        is_time = now > began + ANSWER_S or last + 1 in retried
+        if hears and is_time and _are_quiet(asked[last + 1 : last + look], now - LEAST_WAIT_S):
+            return _assuming_silence(flow, answers, last + look)
         if goes_on and is_due and len(asked) < min(last + LONG_LOOK, LONGEST_PATH):
             asked.append(_ask(turns, flow, len(asked) + 1))
             asked_at = turns.prober.now
         await turns.prober.sleep(POLL_S)
     raise TimeoutError
+
+
+def _are_quiet(asked: list[Future[Result | None]], since: float) -> bool:
+    return all(each.done or getattr(each, "slot", math.inf) < since for each in asked)
+
+
+def _assuming_silence(flow: Flow, answers: list[Result], hops: int) -> list[Result]:
+    heard = {each.hop_limit: each for each in answers}
+    silence = partial(Result, _ASSUMED, flow.method, flow.target, flow.number)
+    return [heard.get(hop) or silence(hop, Outcome.UNANSWERED) for hop in range(1, hops + 1)]
 
 
 def _up_to_end(results: list[Result], trace: Trace) -> list[Result]:
@@ -108,6 +149,6 @@ async def _stays_silent(turns: LiveTurns, flow: Flow, results: list[Result]) -> 
 async def _still_hears(turns: LiveTurns, flow: Flow, results: list[Result]) -> bool:
     """Silence is the path's only if a router that answered before it also answers after it."""
     for before in [each for each in results if each.responder][:WITNESSES] * 2:
-        if _sent(await _ask(turns, flow, before.hop_limit, [(before.responder, 1.0)])).responder:
+        if _sent(await _ask_again(turns, flow, before)).responder:
             return True
     return False

@@ -230,7 +230,9 @@ class Shard:
         self.prober.revise(job)
         self.prober.attendance.excuse(job.departed)
 
-    def trace(self, vantage: str, target: Address) -> Future[list[Result] | HopfleetError]:
+    def trace(
+        self, vantage: str, target: Address, look: int = 0
+    ) -> Future[list[Result] | HopfleetError]:
         """A live traceroute, ahead of the round's work. It enters no findings. Poll `.done`."""
         names = [each.name for each in self._job.vantages]
         if vantage not in names:
@@ -239,7 +241,7 @@ class Shard:
             raise InputError(f"{text(target)} is on the blocklist")
         method = Method[self._job.settings.protocol.upper()]
         flow = Flow(names.index(vantage), method, target, 0, purpose=None)
-        return self.prober.tasks.spawn(trace_live(self._live, flow, vantage))
+        return self.prober.tasks.spawn(trace_live(self._live, flow, vantage, look))
 
 
 def _of_this_release(batches: list[Findings]) -> Findings:

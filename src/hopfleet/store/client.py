@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import NamedTuple
 from weakref import WeakValueDictionary
 
+from hopfleet.core.access import Entry
 from hopfleet.core.findings import Findings
 from hopfleet.core.history import last_editions
 from hopfleet.core.job import Job
@@ -143,6 +144,11 @@ class Store:
 
     async def pause(self, pause: Pause) -> None:
         await self._merge(Marks(pause=pause, epoch=pause.epoch))
+
+    async def access(self, *changed: Entry) -> dict[str, Entry]:
+        """All entries, once a majority has these."""
+        await self._merge(Marks(access={each.key: each for each in changed}))
+        return self._marks.access
 
     async def add_editions(self, editions: Collection[int]) -> None:
         await self._merge(Marks(editions=last_editions(editions)))

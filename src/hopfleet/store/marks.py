@@ -4,6 +4,7 @@ from typing import Annotated, NamedTuple, Self, TypeAlias
 
 import msgspec
 
+from hopfleet.core.access import Entry, latest_entries
 from hopfleet.core.history import last_editions
 from hopfleet.store.errors import Fenced, Sealed
 
@@ -97,6 +98,7 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     dropped: frozenset[int] = frozenset()  # later versions that are pruned too
     fences: dict[Log, Term] = {}  # writers of earlier terms are refused
     maps: dict[int, Digest] = {}  # the published ones, by version
+    access: dict[str, Entry] = {}  # named tokens and revoked agents, by their keys
     incarnations: dict[int, int] = {}  # by replica; it takes a new one whenever it catches up
     names: frozenset[int] = frozenset()  # drawn for the fleet by its first replicas
     is_named: bool = False  # a majority has had them, so any two such sets of one fleet meet
@@ -116,6 +118,7 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
             first_version=first_version,
             first_events=max(self.first_events, other.first_events),
             dropped=frozenset(n for n in self.dropped | other.dropped if n >= first_version),
+            access=latest_entries(self.access, other.access),
             names=self.names | other.names,
             is_named=self.is_named or other.is_named,
         )

@@ -45,7 +45,7 @@ export function drawTimeline(now) {
   if (!subjects.length) return null;
   const lanes = subjects.map((subject) => events.filter((event) => event.subject === subject));
   const last = Math.max(now, events.at(-1).confirmed);
-  const first = Math.min(last - 60, ...lanes.map(([event]) => event.last_normal));
+  const first = Math.min(last - 60, ...lanes.map(([event]) => event.last_normal || event.first_seen));
   const x = (time) => `${1 + (98 * (time - first)) / (last - first)}%`;
   const height = LANE * (lanes.length + 1);
   function lane(its, n) {
@@ -94,7 +94,7 @@ export function drawEvent(id) {
 
 function drawExample({ vantage, prefix, before, after }) {
   const cell = (hops, n, others, kind) =>
-    hops[n] ? html("span", { class: others.includes(hops[n]) ? "" : `chip ${kind}` }, routerLink(hops[n])) : n < hops.length && "*";
+    hops[n] ? html("span", { class: others.includes(hops[n]) ? "" : `chip ${kind}` }, routerLink(hops[n])) : n < hops.length && (hops === after ? "*" : "?");
   const rows = Array.from({ length: Math.max(before.length, after.length) }, (_, n) => [
     n + 1,
     cell(before, n, after, "bad"),

@@ -16,6 +16,7 @@ export const drawRound = (status) => [
   agents(status.agents),
   html("h3", {}, "Replicas"),
   html("div", { class: "chips" }, status.replicas.map(replica)),
+  status.workers.length > 0 && [html("h3", {}, "Workers"), html("div", { class: "chips" }, status.workers.map(replica))],
 ];
 
 function running(round, now) {
@@ -82,9 +83,9 @@ function named(label, agents) {
   return agents.length > 0 && note(`${label}: ${names.join(", ")}`, more);
 }
 
-function replica({ name, state, leader, shards, disk_free_bytes: free, disk_bytes: size }) {
-  const mood = { up: "good", "catching up": "warn" }[state] ?? "bad";
+function replica({ name, state, leader, shards, release, disk_free_bytes: free, disk_bytes: size }) {
+  const mood = { up: "good", "catching up": "warn", slow: "warn" }[state] ?? "bad";
   const work = shards.length ? `runs shards ${shards.join(", ")}` : "runs no shard";
-  const title = size ? `${work}; ${percent(free / size)} of its disk is free` : work;
+  const title = [work, size && `${percent(free / size)} of its disk is free`, release && `release ${release}`].filter(Boolean).join("; ");
   return html("span", { class: `chip ${mood}`, title }, `${name} ${leader && state === "up" ? "leads" : state}`);
 }

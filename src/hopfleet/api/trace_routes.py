@@ -1,0 +1,60 @@
+"""The routes for live traces, and for choosing pairs to trace."""
+
+import logging
+from contextlib import suppress
+from typing import Annotated, TypeAlias
+
+from aiohttp import web
+from msgspec import Meta
+
+from hopfleet.api import answers, event_routes, live
+from hopfleet.api.calls import CALLER, Call, Routes
+from hopfleet.core import addresses
+from hopfleet.core.errors import HopfleetError, InputError
+from hopfleet.events.touching import touched_pairs
+from hopfleet.inputs.fields import parse_prefix
+from hopfleet.inputs.targets import UNROUTABLE
+from hopfleet.maps.answers import Pair
+from hopfleet.maps.drains.examples import crossing_pairs
+
+Wanted: TypeAlias = Annotated[int, Meta(ge=1, le=answers.MAX_TRACED)]
+
+ROUTES = Routes()
+route = ROUTES.add
+
+log = logging.getLogger(__name__)
+
+
+@route("/v1/traces", method="POST")
+async def trace(call: Call, body: answers.TraceRequest) -> answers.LiveTrace:
+    """A traceroute, now, under the fleet's leases, compared with the latest map. It enters none."""
+    try:
+        wanted = parse_prefix(body.target.strip())
+    except ValueError as error:
+        raise InputError(str(error)) from None
+    library, version, aim = call.library, 0, live.aim(None, body.vantage, wanted)
+    with suppress(web.HTTPNotFound, HopfleetError, TimeoutError):  # a trace needs no map
+        latest = (await library.latest()).version
+        version, aim = latest, await library.ask(live.aim, latest, body.vantage, wanted)
+    if aim.target in UNROUTABLE:
+        text = addresses.text(aim.target)
+        raise InputError(f"{text} is local or multicast, so no path leads to it")
+    log.info("%s traces from %r to %s", call.request[CALLER], body.vantage, wanted)
+    results = await call.backend.trace(body.vantage, aim.target, 0 if body.thorough else aim.look)
+    found = live.live_trace(body.vantage, aim.target, results)
+    return await library.ask(live.beside_map, version, found, aim.route) if version else found
+
+
+@route("/v1/crossing/pairs")
+async def pairs_across(call: Call, router: str, far: str = "", limit: Wanted = 20) -> list[Pair]:
+    """Some pairs of the latest map that cross a router, an AS or a block, or its link to `far`."""
+    version = (await call.library.latest()).version
+    return await call.library.study(crossing_pairs, [version], router, far, limit)
+
+
+@route("/v1/events/{id:[0-9]{1,12}}/pairs")
+async def pairs_touched(call: Call, limit: Wanted = 20) -> list[Pair]:
+    """Some of the pairs that an event touches, by the map that it is a change from."""
+    event = await event_routes.event(call)
+    version = await call.library.resolve(str(event.map or "latest"))
+    return await call.library.work_through(lambda it: touched_pairs(it, event, limit), [version])

@@ -1,0 +1,43 @@
+"""Named tokens and revoked agents, which a majority of the replicas remembers."""
+
+import asyncio
+import logging
+import time
+from typing import NoReturn
+
+from hopfleet.core.access import FOLLOW_S, Entry
+from hopfleet.net import Peer, Refused, Role, Server
+from hopfleet.store import Store
+
+MAX_ENTRIES = 1000  # replicas compare them every second
+
+log = logging.getLogger(__name__)
+
+
+async def change_access(store: Store, wanted: Entry | None) -> list[Entry]:
+    """Save it as the last word on its name, and return all entries. A repeat is harmless."""
+    entries = await store.access()
+    if wanted is None:
+        return list(entries.values())
+    last = entries.get(wanted.key)
+    is_new_token = bool(wanted.digest)
+    if last and last.revoked == wanted.revoked and wanted.digest in ("", last.digest):
+        return list((await store.access(last)).values())  # it may be on a minority
+    if last and is_new_token and not last.revoked:
+        raise Refused(f"there is a {wanted.key} already; revoke it first")
+    if last is None and not is_new_token and (wanted.kind == "token" or not wanted.revoked):
+        raise Refused(f"the fleet has no entry for {wanted.key}")
+    if last is None and len(entries) >= MAX_ENTRIES:
+        raise Refused(f"a fleet keeps {MAX_ENTRIES:,} names at most; use a revoked token's again")
+    entry = wanted._replace(turn=last.turn + 1 if last else 1, time=time.time())
+    if (entries := await store.access(entry))[entry.key] != entry:
+        raise Refused(f"somebody else has just changed {entry.key}")
+    log.info("%s %s %s", entry.by, "revoked" if entry.revoked else "admitted", entry.key)
+    return list(entries.values())
+
+
+async def bar_revoked(server: Server, store: Store) -> NoReturn:
+    while True:
+        agents = (each for each in (await store.access()).values() if each.kind == "agent")
+        server.bar({Peer(Role.AGENT, each.name) for each in agents if each.revoked})
+        await asyncio.sleep(FOLLOW_S)

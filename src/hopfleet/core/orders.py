@@ -1,0 +1,28 @@
+"""What an operator tells a fleet to do, and its answer."""
+
+from enum import StrEnum
+
+import msgspec
+
+
+class Command(StrEnum):
+    START = "start"
+    PAUSE = "pause"
+    RESUME = "resume"
+    CANCEL = "cancel"
+    RELOAD = "reload"
+
+
+SAFE_TO_REPEAT = Command.PAUSE, Command.RESUME
+
+
+class Order(msgspec.Struct, frozen=True):
+    command: Command
+    by: str = "the operator"  # for the log
+    source: str | None = None  # the replica whose files a reload must take as they are
+
+
+class Obeyed(msgspec.Struct):
+    round: int  # the latest
+    source: str | None = None  # the replica whose files a reload has read, if any were edited
+    notes: tuple[str, ...] = ()  # what that lifts, and which copies are out of date

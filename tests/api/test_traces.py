@@ -1,0 +1,77 @@
+"""Live traces beside the map."""
+
+import subprocess
+import sys
+
+import pytest
+
+from hopfleet.client import Client
+from hopfleet.core import addresses
+from hopfleet.core.events import Kind
+from hopfleet.core.probes import Method, Outcome, Result
+from tests.support.events import change
+from tests.support.maps import ip, prefix
+
+
+def answering(fleet, *routers):
+    """Every trace meets these, and then silence. Returns what was asked."""
+
+    async def trace(vantage, target, look):
+        asked.append((vantage, addresses.text(target), look))
+        met = [each and addresses.parse(ip(each)) for each in (*routers, *[None] * 9)]
+        outcomes = {True: Outcome.TIME_EXCEEDED, False: Outcome.UNANSWERED}
+        return [
+            Result(n, Method.UDP, target, 0, n, outcomes[bool(a)], a) for n, a in enumerate(met, 1)
+        ]
+
+    fleet.trace, asked = trace, []
+    return asked
+
+
+@pytest.mark.parametrize(
+    ("routers", "changes", "unmapped"),
+    [
+        ([1, 2, 7, 8], [], []),
+        ([1, None, 7, 8], [], []),
+        ([1, 3, 7, 8], ["branch"], [2]),
+        ([1, 2, 60, 8], ["path"], [3]),
+        ([1, 2, 4, 5, 8], ["path"], [3, 4]),
+        ([1, 2], ["ending"], []),
+        ([1, 2, 7, 2, 7, 2, 7, 2, 7, 2, 7, 2, 7, 2, 7], ["ending"], []),
+    ],
+)
+def test_a_trace_is_compared_with_the_map(url, fleet, credentials, routers, changes, unmapped):
+    answering(fleet, *routers)
+    trace = Client(url, credentials).trace("v0", prefix(1))
+    assert (trace.map, trace.prefix, trace.changes) == (2, prefix(1), changes)
+    assert [hop.hop for hop in trace.hops if hop.unmapped] == unmapped
+
+
+def test_it_looks_as_far_as_the_mapped_path_needs(url, fleet, credentials):
+    asked, client = answering(fleet, 1, 2), Client(url, credentials)
+    assert client.trace("v0", prefix(0)).hops[1].name == '<b>"core'
+    client.trace("v0", prefix(0), thorough=True)
+    assert client.trace("v0", "2001:db8:f00::/48").map is None
+    assert asked == [
+        ("v0", "2001:db8:1::1", 3),
+        ("v0", "2001:db8:1::1", 0),
+        ("v0", "2001:db8:f00::1", 2),
+    ]
+
+
+def test_the_command_takes_patterns_files_routers_and_events(url, fleet, credentials, tmp_path):
+    def traced(*choice):
+        command = [sys.executable, "-m", "hopfleet", "trace", f"--api={url}", *choice]
+        said = subprocess.check_output([*command, f"--credentials={credentials}"], text=True)
+        *lines, tally = said.splitlines()
+        return sorted(line.split(": ")[0] for line in lines), tally
+
+    answering(fleet, 1, 2, 7, 8)
+    fleet.report(change(1, near=ip(2), far=ip(7)), change(2, kind=Kind.UNREACHABLE, asn=64500))
+    (pairs := tmp_path / "pairs.csv").write_text(f"vantage,prefix\r\nv0,{prefix(1)}\r\n")
+    assert traced(f"--pairs={pairs}") == ([f"v0 to {prefix(1)}"], "Of 1: 1 as mapped.")
+    to_first, to_second = ([f"v{n} to {prefix(each)}" for n in (0, 1)] for each in (0, 1))
+    assert traced("--vantage=v*", prefix(0))[0] == traced("--event=2")[0] == to_first
+    across = traced(f"--crossing={ip(7)}")[0]
+    assert to_second[0] in across and set(across) <= set(to_second)
+    assert traced("--event=1")[0] == across
