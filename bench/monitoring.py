@@ -1,6 +1,8 @@
-"""Scores the monitor's events against the emulator's truth, in virtual time.
+"""Scores the monitor's events against the emulator's truth.
 
-python -m bench.monitoring links --size medium --seed 2 --maps DIR
+In virtual time:  python -m bench.monitoring links --size medium --seed 2 --maps DIR
+On real processes, once `hopfleet emulate NET` and `hopfleet map --stay --api API` have a map:
+python -m bench.monitoring links --network NET --api API
 """
 
 import argparse
@@ -9,6 +11,7 @@ import tempfile
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 from random import Random
@@ -18,11 +21,14 @@ import msgspec
 import numpy as np
 
 from hopfleet.cli.scenario import network_of, profile_of
+from hopfleet.client import Client
+from hopfleet.core.errors import HopfleetError
 from hopfleet.core.events import Event
 from hopfleet.lab.audit.events import score_events
 from hopfleet.lab.audit.load import audit_load
 from hopfleet.lab.audit.score import Examples
 from hopfleet.lab.emulator import Change, Counters, Kind, Network, Transient
+from hopfleet.lab.emulator.service import running_hosts
 from hopfleet.lab.simulator import Conditions, Incident, Mishap, simulate
 from hopfleet.lab.simulator.watch import Watch
 
@@ -57,21 +63,6 @@ def tries(network: Network, trial: str, count: int, random: Random) -> Iterator[
             transient = random.choice([*Transient]) if trial == "holes" else None
             yield Change(Kind.LINK_DOWN, subject, 0, transient, 1.5 * LINK_S * bool(transient))
             yield Change(Kind.LINK_UP, subject)
-
-
-def undergo(
-    changes: Iterator[Change],
-    change: Callable[[Change], object],
-    run: Callable[[float], list[Event]],
-    gap_s: float,
-) -> None:
-    """Each change follows so long after the last one's event, or after the time for that."""
-    for each in changes:
-        change(each)
-        for _ in range(LINK_S if each.is_of_link else ROUTE_S):
-            if any(event.kind.value == each.kind.value for event in run(1)):
-                break
-        run(gap_s + each.transient_s)
 
 
 def report(network: Network, counters: Counters, events: list[Event], verbose: bool) -> None:
@@ -111,21 +102,55 @@ def faults(network: Network, seconds: float, random: Random) -> Conditions:
     return Conditions(incidents=tuple(map(incident, range(5, int(seconds), FAULT_EVERY_S))))
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("trials", nargs="+", choices=TRIALS, help=str(TRIALS))
-    parser.add_argument("--size", default="small")
-    parser.add_argument("--profile", default="plain")
-    parser.add_argument("--set", action="append", default=[])
-    parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--tries", type=int, default=20)
-    parser.add_argument("--gap", type=float, default=100, help="seconds between tries")
-    parser.add_argument("--seconds", type=float, default=3600, help="of calm and churn")
-    parser.add_argument("--churn", type=float, default=1, help="times the profile's")
-    parser.add_argument("--faults", action="store_true", help="strike a process every 40 s")
-    parser.add_argument("--maps", type=Path, help="keeps the first maps for other runs")
-    parser.add_argument("-v", "--verbose", action="store_true")
-    options = parser.parse_args()
+class Fleet:
+    """A running one, in the place of a `Watch`."""
+
+    def __init__(self, api: str) -> None:
+        self._client, self._since, self.events = Client(api), time.time(), list[Event]()
+
+    def run(self, seconds: float) -> list[Event]:
+        time.sleep(seconds)
+        known = len(self.events)
+        with suppress(HopfleetError):  # during a failover
+            self.events += self._client.events(self.events[-1].id if known else 0, self._since)
+        return self.events[known:]
+
+
+def carry_out(
+    network: Network,
+    trial: str,
+    change: Callable[[Change], object],
+    run: Callable[[float], list[Event]],
+    options: argparse.Namespace,
+) -> None:
+    """Each change follows some time after the last one's event, or after the time for that."""
+    if trial in ("calm", "churn"):
+        run(options.seconds)
+        return
+    random = Random(options.seed)
+    run(5)
+    for each in tries(network, trial, options.tries, random):
+        change(each)
+        for _ in range(LINK_S if each.is_of_link else ROUTE_S):
+            if any(event.kind.value == each.kind.value for event in run(1)):
+                break
+        run(options.gap * random.uniform(0.5, 1.5) + each.transient_s)
+
+
+def in_real_time(options: argparse.Namespace) -> None:
+    network, hosts = Network.load(options.network), running_hosts(options.network)
+    for trial in options.trials:
+        hosts.reset()
+        fleet, began = Fleet(options.api), time.time()
+        carry_out(network, trial, hosts.change, fleet.run, options)
+        counters = hosts.counters()
+        changes = tuple(each for each in counters.changes if each.at_s > began)
+        print(f"{trial}: {time.time() - began:.0f} s")
+        counters = replace(counters, changes=changes, began_s=began, ended_s=time.time())
+        report(network, counters, fleet.events, options.verbose)
+
+
+def in_virtual_time(options: argparse.Namespace) -> None:
     profile = profile_of(options.size, options.profile, options.set, False)
     calm = network_of(profile, options.seed, None)
     churn = profile_of(options.size, "churn", None, False).shape
@@ -140,17 +165,31 @@ def main() -> None:
             shape = msgspec.structs.replace(calm.shape, **rates) if trial == "churn" else calm.shape
             conditions = faults(calm, options.seconds * options.faults, random)
             watch = Watch(replace(calm, shape=shape), job, map_dir, conditions=conditions)
-            if trial in ("calm", "churn"):
-                watch.run(options.seconds)
-            else:
-                watch.run(5)
-                undergo(
-                    tries(calm, trial, options.tries, random), watch.change, watch.run, options.gap
-                )
+            carry_out(calm, trial, watch.change, watch.run, options)
             print(
                 f"{name}, {trial}: {watch.world.now:.0f} s in {time.process_time() - began:.0f} s"
             )
             report(calm, watch.routers.counters(), watch.events, options.verbose)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("trials", nargs="+", choices=TRIALS, help=str(TRIALS))
+    parser.add_argument("--size", default="small")
+    parser.add_argument("--profile", default="plain")
+    parser.add_argument("--set", action="append", default=[])
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--tries", type=int, default=20)
+    parser.add_argument("--gap", type=float, default=100, help="seconds between tries")
+    parser.add_argument("--seconds", type=float, default=3600, help="of calm and churn")
+    parser.add_argument("--churn", type=float, default=1, help="times the profile's")
+    parser.add_argument("--faults", action="store_true", help="strike a process every 40 s")
+    parser.add_argument("--maps", type=Path, help="keeps the first maps for other runs")
+    parser.add_argument("--network", type=Path, help="of a running emulator")
+    parser.add_argument("--api", help="of a running fleet")
+    parser.add_argument("-v", "--verbose", action="store_true")
+    options = parser.parse_args()
+    (in_real_time if options.api else in_virtual_time)(options)
 
 
 if __name__ == "__main__":

@@ -169,8 +169,8 @@ class Links:
             asks = (
                 self._asker.way_into(it.spot, baseline.address(loss.far)) for it in loss.courses
             )
-            before = baseline.identities(await self._prober.tasks.gather(asks))
-            loss.is_passable = baseline.identity[loss.near] in before
+            before = {*map(baseline.id, await self._prober.tasks.gather(asks))} - {NONE}
+            loss.is_passable = baseline.router[loss.near] in baseline.router[[*before]]
 
         loss.trial = loss.trial or self._prober.tasks.spawn(ask())
         await loss.trial

@@ -58,13 +58,15 @@ class Loss:
 
     @property
     def is_bypassed(self) -> bool:
-        """A flow still passes its near router, and then a parallel link or a short way round."""
+        """A flow still passes its near router, and is back on its path two hops later."""
         rejoins = [self.far, *self.wires.after(self.far)]
         return any(
-            (at := each.meets(self.near)) and at[0] < max(each.meets(end), default=0)
+            0 < back - start <= 2 + self.gap
             for each in self.courses
+            for start in each.meets(self.near)
             for end in rejoins
             if end in each.listed or end == self.far
+            for back in each.meets(end)
         )
 
     @property

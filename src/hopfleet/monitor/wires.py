@@ -85,8 +85,14 @@ class Wires:
 
     def ends_in_egress(self, wire: int) -> bool:
         """Its far router answers from the interface by which the probe would have left."""
-        far, address = int(self.far[wire]), self.baseline.address
-        return any(share_a_link(address(far), address(it)) for it in ix.partners(self._next, far))
+        far, address, identity = self.far.item(wire), self.baseline.address, self.baseline.identity
+        mates = [
+            it for it in ix.partners(self._next, far) if share_a_link(address(far), address(it))
+        ]
+        # The way back in a loop comes by the same link too.
+        return any(
+            identity[it] != identity[self.near[wire]] and not self.joins(it, far) for it in mates
+        )
 
     def _between(self, near: Array, far: Array, gap: Array) -> Array:
         return find(self._key, link_key(far, self.baseline.router[near], gap))
