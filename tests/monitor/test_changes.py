@@ -127,6 +127,19 @@ def test_an_origin_goes_and_returns(spare):
         assert (event.kind, event.asn, event.prefixes) == (kind, spare.job.targets.asn[4], 4)
 
 
+def test_a_change_of_provider_is_one_reroute_through_a_failover_and_so_is_its_end(tmp_path):
+    drawing = Drawing().sites("core P e# last#", 3, 4).reroute("P e1", "P Q R S e1", FOR_GOOD_S)
+    scene = Scene(drawing, tmp_path)
+    watch = scene.watch(conditions=Conditions(incidents=(Incident(90, Mishap.CRASH, "shard"),)))
+    watch.change(scene.fail("P e1"))
+    (event,) = watch.run(280)
+    assert scene.told([event]) == ["rerouted P Q"]
+    assert (event.asn, event.prefixes, event.vantages) == (scene.job.targets.asn[4], 4, 3)
+    watch.change(scene.mend("P e1"))
+    (event,) = watch.run(150)
+    assert (scene.told([event]), event.state) == (["rerouted P e1"], "")
+
+
 def test_a_flapping_link_is_damped(spare):
     watch = spare.watch()
     for _ in range(5):

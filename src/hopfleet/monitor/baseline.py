@@ -128,9 +128,12 @@ class Baseline:
         places, addresses = listed(infer(self.index, *_pairs([spot])))
         return dict(zip(addresses[::-1].tolist(), (places[::-1] + 1).tolist(), strict=True))
 
-    def witness(self, spot: Spot, address: Address) -> Witness:
-        name, flow = self.map.vantages[spot.vantage].name, self.flows.of_key(*spot[:3])
-        return Witness(name, text(flow.target), flow.number, spot.hop, text(address))
+    def witnesses(self, answers: dict[Spot, Address]) -> tuple[Witness, ...]:
+        def witness(spot: Spot) -> Witness:
+            name, flow = self.map.vantages[spot.vantage].name, self.flows.of_key(*spot[:3])
+            return Witness(name, text(flow.target), flow.number, spot.hop, text(answers[spot]))
+
+        return tuple(map(witness, answers))
 
     def spots_for(self, witnesses: Sequence[Witness]) -> dict[Spot, Address]:
         """Those that can still be sent, with their old answers. They may be of an earlier map."""

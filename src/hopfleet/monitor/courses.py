@@ -2,17 +2,25 @@
 
 from dataclasses import dataclass
 from functools import cached_property
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from hopfleet.core import events
 from hopfleet.core.addresses import Address, is_identity, text
+from hopfleet.core.events import Event, Kind
 from hopfleet.core.findings import Ending
 from hopfleet.maps.arrays import NONE
 from hopfleet.monitor.baseline import Hops, Spot
+from hopfleet.monitor.impact import Touched
 from hopfleet.monitor.wires import Wires
 
 FAR_SHORT = 4  # hops, by which no whole path is taken to be shorter than the map's
+
+
+class Times(NamedTuple):
+    last_normal: float  # 0 or less if only the round has seen it so
+    first_seen: float
 
 
 @dataclass(frozen=True, eq=False)
@@ -79,6 +87,14 @@ class Course:
             hop for hop, address in self.hops.items() if self.before.get(hop, address) != address
         ]
 
+    @property
+    def lost_answer(self) -> tuple[Spot, Address] | None:
+        """The round's furthest, if it no longer gets so far."""
+        hop = max(self.before, default=0)
+        return (
+            (self.spot.at(hop), self.before[hop]) if hop > max(self.top - self.loops, 0) else None
+        )
+
     def new_links(self) -> list[tuple[Address, Address]]:
         """Its steps to an address that does not follow the router before it in the map."""
         steps = [(hop - 1, hop) for hop in self.hops if hop - 1 in self.hops]
@@ -106,20 +122,22 @@ class Course:
         toward = baseline.prefix_text(spot.prefix), text(flow.target)
         return events.Example(name, *toward, written(self.before), written(self.hops), flow.number)
 
-    def sequel(
-        self,
-        event: events.Event,
-        kind: events.Kind,
-        unchanged_at: float,
-        seen_at: float,
-        now: float,
-    ) -> events.Event:
+    def event(
+        self, kind: Kind, subject: str, state: str, times: Times, now: float, touched: Touched
+    ) -> Event:
+        """With this as its example."""
+        facts = times._asdict() | touched._asdict()
+        return Event(
+            kind=kind, subject=subject, state=state, confirmed=now, example=self.example(), **facts
+        )
+
+    def sequel(self, event: Event, kind: Kind, times: Times, now: float) -> Event:
         """The event that closes another, with this as its example."""
         example, shown = self.example(), event.example
         is_same = shown and replace(shown, before=example.before, after=example.after) == example
         example = replace(example, before=shown.after if shown and is_same else ())
-        times = {"last_normal": unchanged_at, "first_seen": seen_at, "confirmed": now}
-        return replace(event, kind=kind, state="", example=example, witnesses=(), **times)
+        event = replace(event, kind=kind, state="", example=example, witnesses=())
+        return replace(event, confirmed=now, **times._asdict())
 
 
 def written(hops: Hops) -> events.Hops:

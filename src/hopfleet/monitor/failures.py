@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
-from itertools import count, groupby
+from itertools import chain, count, groupby
 
 from msgspec.structs import replace
 
@@ -11,7 +11,7 @@ from hopfleet.core.events import Event, Kind
 from hopfleet.maps.arrays import NONE
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import Spot
-from hopfleet.monitor.courses import Course
+from hopfleet.monitor.courses import Course, Times
 from hopfleet.monitor.impact import Impact
 from hopfleet.monitor.locating import CONVERGENCE_S, Loss
 from hopfleet.monitor.wires import Wires
@@ -117,7 +117,7 @@ class Failures:
         own = {loss.wire, *wires.back(loss.near, loss.far)}
         event = replace(
             self._event(Kind.LINK_DOWN, "down", loss, near, baseline.address(loss.far), own),
-            witnesses=tuple(baseline.witness(*each) for flow in flows for each in flow.items()),
+            witnesses=tuple(chain(*map(baseline.witnesses, flows))),
         )
         if last:
             ends = {"near": last.event.near, "far": last.event.far}
@@ -136,18 +136,13 @@ class Failures:
         wires: Collection[int],
     ) -> Event:
         ends = [(self._wires.upstream.item(each), self._wires.far.item(each)) for each in wires]
-        return Event(
-            kind=kind,
-            subject=f"link {text(near)} {text(far)}",
-            state=state,
-            last_normal=loss.last_normal,
-            first_seen=loss.first_seen,
-            confirmed=self._prober.now,
-            near=text(near),
-            far=text(far),
-            example=loss.courses[0].example(),
-            **self._impact.across(ends, loss.spots)._asdict(),
+        times, touched = (
+            Times(loss.last_normal, loss.first_seen),
+            self._impact.across(ends, loss.spots),
         )
+        subject = f"link {text(near)} {text(far)}"
+        event = loss.courses[0].event(kind, subject, state, times, self._prober.now, touched)
+        return replace(event, near=text(near), far=text(far))
 
     def _routers(self, path: Collection[int]) -> set[int]:
         return {*self._wires.baseline.identity[[*path]].tolist()}
@@ -196,7 +191,7 @@ class Failures:
             if is_up and (courses := await self._asker.traces([next(iter(flows[0]))])):
                 break
             down_at = seen_at
-        sequel = courses[0].sequel(event, Kind.LINK_UP, down_at, seen_at, prober.now)
+        sequel = courses[0].sequel(event, Kind.LINK_UP, Times(down_at, seen_at), prober.now)
         self._emit(sequel if failure.wires else replace(sequel, state="up"))  # the map lacks it
         self._open.pop(event.subject, None)
         self._returned.append((prober.now, failure))

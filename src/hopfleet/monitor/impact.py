@@ -22,6 +22,12 @@ class Touched(NamedTuple):
     prefixes: int
 
 
+def scaled(total: int, changed: Sequence[Spot], tried: Sequence[Spot], trait: str) -> int:
+    """The vantages or prefixes that a change touches, by a sample of them."""
+    some, every = (len({getattr(each, trait) for each in spots}) for spots in (changed, tried))
+    return total * some // every
+
+
 class Impact:
     """Each routing class is sampled from as many vantages. In a small map, that is all."""
 

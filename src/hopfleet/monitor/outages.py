@@ -9,7 +9,8 @@ from hopfleet.core.addresses import Address, text
 from hopfleet.core.events import Event, Kind
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import Spot
-from hopfleet.monitor.courses import Course
+from hopfleet.monitor.courses import Course, Times
+from hopfleet.monitor.impact import Touched, scaled
 from hopfleet.monitor.samples import Samples
 from hopfleet.monitor.sentinels import Gate
 
@@ -35,59 +36,55 @@ class Outages:
     def covers(self, prefix: int) -> bool:
         return self._within.get(self._baseline.origin.item(prefix)) in self._open
 
-    async def confirm(
-        self, first: Course, normal_at: float, seen_at: float, link: Event | None
-    ) -> None:
+    async def confirm(self, first: Course, times: Times, link: Event | None) -> None:
         """`first` falls short, perhaps at a `link` that is down."""
-        asker, baseline, spot = self._asker, self._baseline, first.spot
-        spots = asker.from_elsewhere(spot, OTHER_VANTAGES)
-        spots += asker.present(self._samples.around(spot.prefix, OTHER_PREFIXES, self._random))
+        asker, baseline, prefix = self._asker, self._baseline, first.spot.prefix
+        spots = asker.from_elsewhere(first.spot, OTHER_VANTAGES)
+        spots += asker.present(self._samples.around(prefix, OTHER_PREFIXES, self._random))
         courses = await asker.without_outages([first, *await asker.traces(spots)])
         short = [each for each in courses if each.falls_short]
-        answers = {
-            it.spot.at(h): it.before[h] for it in short if (h := max([0, *it.before])) > it.top
-        }
         is_whole = len(short) == len(courses)
-        if first not in short or max([0, *first.before]) <= first.top or (link and not is_whole):
+        if first not in short or not first.lost_answer or len(short) < 2 or (link and not is_whole):
             return
-        if len(short) < 2 or await self._any_answers(answers):
+        answers = dict(filter(None, (each.lost_answer for each in short)))
+        if await self._any_answers(answers):
             return
-        vantages, stops = {it.spot.vantage for it in short}, {it.stop for it in short}
-        near = text(first.last) if first.last and len(stops) == 1 else None
-        example, share = first.example(), len(short) / len(courses)
-        size = int(self._samples.sizes[self._samples.of_origin(spot.prefix)].sum())
-        is_alone = len(vantages) == 1 < len(baseline.sender)
-        touched = len(baseline.sender) * len(vantages) // len({it.spot.vantage for it in courses})
-        prefixes = (
-            size * len({it.spot.prefix for it in short}) // len({it.spot.prefix for it in courses})
-        )
-        name = baseline.origin_name(spot.prefix)
-        event = Event(
-            kind=Kind.UNREACHABLE,
-            subject=f"reach {example.vantage if is_alone else name}",
-            state=ALL if share > 0.5 else SOME,
-            last_normal=normal_at,
-            first_seen=seen_at,
-            confirmed=self._prober.now,
-            near=near,
-            asn=None if link or is_alone else baseline.asn(spot.prefix),
-            prefix=example.prefix if prefixes == 1 and not (link or is_alone) else None,
-            vantage=example.vantage if is_alone else None,
-            paths=max(int(share * size * len(baseline.sender)), 1),
-            vantages=touched,
-            prefixes=prefixes,
-            example=example,
-            witnesses=tuple(baseline.witness(*each) for each in answers.items()),
-        )
+        event = replace(self._event(short, courses, times), witnesses=baseline.witnesses(answers))
         if link:  # all origins behind it make one event
-            shared = {n: getattr(link, n) for n in ("near", "far", "paths", "vantages", "prefixes")}
-            event = replace(event, subject=f"reach past {link.subject}", **shared)
+            shared = "near", "far", "asn", "prefix", *Touched._fields
+            event = replace(event, **{name: getattr(link, name) for name in shared})
+            event = replace(event, subject=f"reach past {link.subject}")
         known = self._open.get(event.subject)
         if is_whole or (known or event).state == ALL:
-            self._within[baseline.origin.item(spot.prefix)] = event.subject
+            self._within[baseline.origin.item(prefix)] = event.subject
         if not known or (is_whole and known.state == SOME):
             self._emit(event)
             self.resume(event)
+
+    def _event(self, short: list[Course], tried: list[Course], times: Times) -> Event:
+        baseline, first, prefix = self._baseline, short[0], short[0].spot.prefix
+        size = int(self._samples.sizes[self._samples.of_origin(prefix)].sum())
+        spots, fleet = (
+            [[each.spot for each in some] for some in (short, tried)],
+            len(baseline.sender),
+        )
+        touched = Touched(
+            max(size * fleet * len(short) // len(tried), 1),
+            scaled(fleet, spots[0], spots[1], "vantage"),
+            scaled(size, spots[0], spots[1], "prefix"),
+        )
+        subject, state = (
+            f"reach {baseline.origin_name(prefix)}",
+            ALL if 2 * len(short) > len(tried) else SOME,
+        )
+        event = first.event(Kind.UNREACHABLE, subject, state, times, self._prober.now, touched)
+        if first.last and len({each.stop for each in short}) == 1:
+            event = replace(event, near=text(first.last))
+        if len({each.vantage for each in spots[0]}) == 1 < fleet:  # one event for all its origins
+            vantage = baseline.map.vantages[first.spot.vantage].name
+            return replace(event, subject=f"reach from {vantage}", vantage=vantage)
+        only = baseline.prefix_text(prefix) if touched.prefixes == 1 else None
+        return replace(event, asn=baseline.asn(prefix), prefix=only)
 
     async def _any_answers(self, answers: dict[Spot, Address]) -> bool:
         results = await self._asker.results(answers.items())
@@ -108,7 +105,7 @@ class Outages:
             return
         del self._open[event.subject]
         self._within = {k: subject for k, subject in self._within.items() if subject in self._open}
-        self._emit(whole[0].sequel(event, Kind.REACHABLE, gone_at, seen_at, prober.now))
+        self._emit(whole[0].sequel(event, Kind.REACHABLE, Times(gone_at, seen_at), prober.now))
 
     async def _whole(self, spots: list[Spot], answers: dict[Spot, Address]) -> list[Course]:
         """Those that get to the end, if most do. A newer map may have that end too early."""

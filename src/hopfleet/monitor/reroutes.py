@@ -3,6 +3,7 @@
 from collections.abc import Callable, Collection
 from contextlib import suppress
 from dataclasses import dataclass
+from itertools import compress
 
 from msgspec.structs import replace
 
@@ -11,8 +12,9 @@ from hopfleet.core.events import Event, Kind
 from hopfleet.maps.arrays import NONE
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import Spot
-from hopfleet.monitor.courses import Course
+from hopfleet.monitor.courses import Course, Times
 from hopfleet.monitor.failures import Failures
+from hopfleet.monitor.impact import Touched, scaled
 from hopfleet.monitor.locating import CONVERGENCE_S
 from hopfleet.monitor.samples import Samples
 from hopfleet.monitor.sentinels import Gate
@@ -22,6 +24,7 @@ from hopfleet.planner.probing import Unsent
 # first flow, and of each that bears it out.
 FIRST_REPEATS, REPEATS = 16, 6
 SAMPLED, TRACED = 16, 3  # flows toward its class, and as many toward its origin; of the changed
+SPREAD_PERIODS = 8  # in which every class that has changed shows that
 LOOK_S = 30.0  # between looks for a further change
 
 
@@ -30,6 +33,7 @@ class _Reroute:
     event: Event
     classes: set[int]
     origin: int
+    spreads_until: float  # its origin's other classes may be found to have changed with it
 
     @property
     def way(self) -> dict[int, Address]:
@@ -58,76 +62,68 @@ class Reroutes:
         spot, old = next(iter(answers.items()))
         is_of_this_map = event.map in (0, baseline.map.manifest.version)
         if is_of_this_map or baseline.id(parse(event.far or "::")) not in baseline.listed(spot):
-            reroute = _Reroute(event, self._classes(answers), baseline.origin.item(spot.prefix))
+            until = self._prober.now + SPREAD_PERIODS * self._samples.period_s
+            reroute = _Reroute(
+                event, self._classes(answers), baseline.origin.item(spot.prefix), until
+            )
             self._open[event.subject] = reroute
             self._prober.tasks.spawn(self._follow(reroute, spot, old))
 
     def is_news(self, course: Course) -> bool:
         """Whether it has left its pair's branches, other than as an event has said."""
-        baseline, prefix = self._baseline, course.spot.prefix
         if not (course.strange and course.differing) or self._failures.takes_new_link(course):
             return False
-        return not any(
-            baseline.routing_class.item(prefix) in each.classes
-            or (
-                each.origin == baseline.origin[prefix]
-                and {*course.strange.values()} & {*each.way.values()}
-            )
-            for each in self._open.values()
-        )
+        origin, classes = self._baseline.origin[course.spot.prefix], self._classes([course.spot])
+        for known in self._open.values():
+            if known.origin == origin and (
+                self._prober.now < known.spreads_until
+                or {*course.strange.values()} & {*known.way.values()}
+            ):
+                known.classes |= classes
+            if classes <= known.classes:
+                return False
+        return True
 
-    async def confirm(
-        self, first: Course, normal_at: float, seen_at: float, is_watched: bool
-    ) -> None:
-        asker, baseline = self._asker, self._baseline
+    async def confirm(self, first: Course, times: Times, is_watched: bool) -> None:
         spot = first.spot.at(hop := first.differing[-1])
         if not await self._new_answer(spot, first.before[hop], FIRST_REPEATS):
             return
         drawn = self._samples.around(spot.prefix, SAMPLED, self._random)
-        asked = [
-            it
-            for it in asker.present(drawn)
-            if it[:3] != spot[:3] and not self._is_diverted(it, seen_at)
-        ]
-        heard = await self._prober.tasks.gather(
-            self._new_answer(it, drawn[it], REPEATS) for it in asked
-        )
-        changed = [each for each, answer in zip(asked, heard, strict=True) if answer]
-        others = [each for each in await asker.traces(changed[:TRACED]) if each.strange]
-        if not (others or is_watched or await self._ends_elsewhere(first)):
-            return
-        if self._is_diverted(spot, seen_at):
+        asked = [it for it in self._asker.present(drawn) if it[:3] != spot[:3]]
+        asked = [it for it in asked if not self._is_diverted(it, times.first_seen)]
+        asks = (self._new_answer(each, drawn[each], REPEATS) for each in asked)
+        changed = list(compress(asked, await self._prober.tasks.gather(asks)))
+        others = [each for each in await self._asker.traces(changed[:TRACED]) if each.strange]
+        is_confirmed = others or is_watched or await self._ends_elsewhere(first)
+        if not is_confirmed or self._is_diverted(spot, times.first_seen):
             return
         answers = {spot: first.before[hop]} | {each: drawn[each] for each in changed}
-        classes = self._classes(answers)
-        for known in self._open.values():  # one router may have turned many origins' paths
-            if all(known.event.far in [*map(text, it.strange.values())] for it in [first, *others]):
-                known.classes |= classes
-                return
-        example, sizes = first.example(), self._samples.sizes
-        prefixes = int(sizes[self._samples.classes.searchsorted([*classes])].sum()) if others else 1
-        tried = len({each.vantage for each in [spot, *asked]})
-        vantages = len(baseline.sender) * len({each.vantage for each in answers}) // tried
-        event = Event(
-            kind=Kind.REROUTED,
-            subject=f"route {baseline.prefix_text(baseline.routing_class.item(spot.prefix))}",
-            state="",
-            last_normal=normal_at,
-            first_seen=seen_at,
-            confirmed=self._prober.now,
-            asn=baseline.asn(spot.prefix),
-            prefix=example.prefix if prefixes == 1 else None,
-            paths=vantages * prefixes,
-            vantages=vantages,
-            prefixes=prefixes,
-            example=example,
-            witnesses=tuple(baseline.witness(*each) for each in answers.items()),
-        )
         shared = [
             h for h, a in first.strange.items() if all(a in it.hops.values() for it in others)
         ]
+        for known in self._open.values():  # one router may have turned many origins' paths
+            is_timely = times.last_normal < known.event.confirmed
+            if is_timely and known.event.far in [text(first.hops[each]) for each in shared]:
+                known.classes |= self._classes(answers)
+                return
+        alike = [each for each in asked if drawn[each] in answers.values()]
+        event = replace(
+            self._event(first, times, [spot, *alike], [spot, *changed] if others else [spot]),
+            witnesses=self._baseline.witnesses(answers),
+        )
         self._emit(event := _parting(event, first, min(shared or first.strange), hop))
         self.resume(event)
+
+    def _event(self, first: Course, times: Times, asked: list[Spot], changed: list[Spot]) -> Event:
+        baseline, prefix, samples = self._baseline, first.spot.prefix, self._samples
+        rows = samples.classes.searchsorted([*self._classes(changed)])
+        prefixes = int(samples.sizes[rows].sum()) if len(changed) > 1 else 1
+        vantages = scaled(len(baseline.sender), changed, asked, "vantage")
+        subject = f"route {baseline.prefix_text(baseline.routing_class.item(prefix))}"
+        touched = Touched(vantages * prefixes, vantages, prefixes)
+        event = first.event(Kind.REROUTED, subject, "", times, self._prober.now, touched)
+        only = baseline.prefix_text(prefix) if prefixes == 1 else None
+        return replace(event, asn=baseline.asn(prefix), prefix=only)
 
     def _classes(self, spots: Collection[Spot]) -> set[int]:
         return {self._baseline.routing_class.item(each.prefix) for each in spots}
@@ -166,7 +162,7 @@ class Reroutes:
                 passed = {*map(self._baseline.id, way.values())} - {NONE}
                 if course.falls_short or course.hops.get(spot.hop) != new:
                     break
-                sequel = course.sequel(event, Kind.REROUTED, steady_at, seen_at, prober.now)
+                sequel = course.sequel(event, Kind.REROUTED, Times(steady_at, seen_at), prober.now)
                 parts = min(
                     h for h, a in course.hops.items() if way.get(h, a) != a or h == spot.hop
                 )

@@ -9,7 +9,7 @@ from hopfleet.core.tasks import Turnstile
 from hopfleet.maps.arrays import NONE, Array
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import Spot
-from hopfleet.monitor.courses import Course
+from hopfleet.monitor.courses import Course, Times
 from hopfleet.monitor.links import Links
 from hopfleet.monitor.locating import CONVERGENCE_S
 from hopfleet.monitor.outages import Outages
@@ -18,7 +18,6 @@ from hopfleet.monitor.samples import Samples
 from hopfleet.monitor.sentinels import Gate, Sentinels
 from hopfleet.planner.probing import Unsent
 
-LEAST_PERIOD_S, MOST_PER_S = 15.0, 600  # for one class, and for all
 MOST_INQUIRIES = 64  # that send probes at once
 
 
@@ -38,7 +37,7 @@ class Routes:
         self._examined: set[int] = set()  # classes
         self._held: set[int] = set()  # origins
         self.sentinels = Sentinels(gate, "rover", len(samples.classes), self._alarm)
-        self.sentinels.period_s[:] = max(LEAST_PERIOD_S, len(samples.classes) / MOST_PER_S)
+        self.sentinels.period_s[:] = samples.period_s
         self.sentinels.begin(self._move(np.arange(len(samples.classes))))
 
     def tick(self) -> None:
@@ -88,14 +87,14 @@ class Routes:
                 await explained
             if not (course := await self._changed(spot, expected, seen_at)):
                 return
-            times = max([each.last_normal for each in losses], default=0.0), seen_at
+            times = Times(max([each.last_normal for each in losses], default=0.0), seen_at)
             if course.falls_short:
                 failure = self._links.failures.across(course.listed, seen_at)
                 await self._outages.confirm(
-                    course, *times, failure.event if failure and failure.is_cut else None
+                    course, times, failure.event if failure and failure.is_cut else None
                 )
             else:
-                await self._reroutes.confirm(course, *times, is_watched)
+                await self._reroutes.confirm(course, times, is_watched)
         finally:
             self._held.remove(origin)
 

@@ -7,6 +7,7 @@ from hopfleet.core.probes import Outcome
 from hopfleet.maps.arrays import NONE, Array, search
 from hopfleet.monitor.baseline import SPOT, Baseline, Spot, spots_in
 
+LEAST_PERIOD_S, MOST_PER_S = 15.0, 600  # between those of one class, and for all classes
 DRAWS = 4  # for one that can be sent again
 
 
@@ -18,6 +19,7 @@ class Samples:
         self.classes, self._starts, self.sizes = np.unique(
             ordered, return_index=True, return_counts=True
         )
+        self.period_s = max(LEAST_PERIOD_S, len(self.classes) / MOST_PER_S)
 
     def draw(self, rows: Array, random: np.random.Generator) -> tuple[Array, Array]:
         """For each of these rows of `classes`, a spot and who answered there, or NONE.
