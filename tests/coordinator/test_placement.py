@@ -28,8 +28,8 @@ def dealt(shards, hosts):
 
 def test_workers_fill_by_their_room_and_replicas_take_only_what_is_left():
     hosts = [HOME, Host("x", 4), Host("y", 8)]
-    assert Counter(dealt(10, hosts).values()) == {"x": 4, "y": 7}
-    assert Counter(dealt(13, hosts).values())[REPLICAS] == 3
+    assert Counter(dealt(8, hosts).values()) == {"x": 3, "y": 7}  # each with a keeper
+    assert Counter(dealt(11, hosts).values())[REPLICAS] == 3
 
 
 def test_late_in_its_work_a_shard_moves_only_off_a_slow_machine():

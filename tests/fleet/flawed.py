@@ -16,7 +16,9 @@ from hopfleet.coordinator import chores, leader, loading, machines
 from hopfleet.coordinator.processes import kill
 from hopfleet.coordinator.state import STATE_KEY
 from hopfleet.net import TlsNetwork
+from hopfleet.shard.keeper import Keeper
 
+SLOW_START_S = 10
 TRIGGER = Path("trigger")  # some of them strike only while it is there
 
 
@@ -129,6 +131,17 @@ def reads_take_two_long_round_trips():
         return await get(self, key)
 
     EmbeddedStore.get = slow
+
+
+def keepers_are_slow_to_start():
+    """As those of a large round."""
+    start = Keeper.__init__
+
+    def slowly(*arguments):
+        time.sleep(SLOW_START_S)
+        start(*arguments)
+
+    Keeper.__init__ = slowly
 
 
 def never_feels_slow():

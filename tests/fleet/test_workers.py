@@ -8,8 +8,12 @@ import time
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+import psutil
 import pytest
 
+from hopfleet.control.tenure import TERM_S
+from hopfleet.coordinator.state import KEEPERS, PAIRED_FROM
+from tests.fleet.flawed import SLOW_START_S
 from tests.support.deployment import CONFIG, HOPFLEET, Deployment
 from tests.support.etcd import needs_etcd
 from tests.support.rounds import assert_sound
@@ -121,6 +125,35 @@ def test_work_leaves_a_worker_that_is_slow_or_frozen(site):
     for pid in frozen:
         os.kill(pid, signal.SIGCONT)
     fleet.until(lambda status: shards_by_worker(status).get("y"))
+    until_probing(fleet)
+    assert not len(site.emulator.counters().overruns)
+
+
+def test_probing_resumes_after_a_keepers_death_sooner_than_another_could_start(site):
+    program = STEADY[0], "keepers_are_slow_to_start"
+    fleet = Deployment(site, "a", "embedded", 0, program=program, rate=50, shards=PAIRED_FROM)
+    fleet.round("start")
+    until_probing(fleet)
+
+    def keepers():
+        found = (
+            psutil.Process(pid) for name, pid in fleet.pids("a").items() if name[2:] in KEEPERS
+        )
+        return sorted(found, key=lambda each: not each.children())  # the one in office has a helper
+
+    def are_ready():
+        with suppress(psutil.Error):
+            ports = (each.net_connections() for each in keepers())
+            return sum(any(c.status == psutil.CONN_LISTEN for c in each) for each in ports) == 2
+
+    for _ in range(2):
+        site.eventually(are_ready)
+        keepers()[0].kill()
+        died_at = time.monotonic()
+        time.sleep(2)  # its last slots
+        sent = site.emulator.counters().probes
+        site.eventually(lambda sent=sent: site.emulator.counters().probes > sent)
+        assert TERM_S - 1 < time.monotonic() - died_at < SLOW_START_S
     until_probing(fleet)
     assert not len(site.emulator.counters().overruns)
 

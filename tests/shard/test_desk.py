@@ -6,9 +6,16 @@ from random import Random
 import pytest
 
 from hopfleet.agent.session import MAX_ASK_RESULTS, SETTLE_S, Session
-from hopfleet.core.job import Job, Vantage
+from hopfleet.core.job import Job, Settings, Vantage
 from hopfleet.core.probes import Method, Outcome, Probe, Result
-from hopfleet.shard.desk import DEAD_AFTER_S, FLEET_MESSAGES_PER_S, NO_VANTAGE, Desk
+from hopfleet.shard.desk import (
+    DEAD_AFTER_S,
+    FLEET_MESSAGES_PER_S,
+    NO_VANTAGE,
+    REST_AFTER_S,
+    SHARD_BEATS_PER_S,
+    Desk,
+)
 
 NAMES = [f"v{index}" for index in range(300)]
 JOB = Job(None, tuple(Vantage(name, bytes(16)) for name in NAMES))
@@ -20,9 +27,9 @@ def result(id):
 
 
 class Bench:
-    def __init__(self):
+    def __init__(self, job=JOB):
         self.now, self.random = 0.0, Random(0)
-        self.desk = Desk(JOB, 1, 1, self.now)
+        self.desk = Desk(job, 1, 1, self.now)
         self.sessions, self.deaf = {}, False  # and the delay of each
         self.leased, self.received, self.saved, self.expired = [], [], [], []
         self.grants, self.held_s = [], 0.0
@@ -60,7 +67,7 @@ class Bench:
         self.desk.cut()
         self.desk.mark_saved()
 
-    def wait(self, seconds=TICK_S, asking=True):
+    def wait(self, seconds=TICK_S, asking=True, is_needed=True):
         for _ in range(round(seconds / TICK_S)):
             self.desk.dispatch(self.now)
             for name, (session, delay_s) in self.sessions.items():
@@ -68,6 +75,7 @@ class Bench:
                     self.ask(name)
             self.now += TICK_S
             self.expired += self.desk.expire(self.now)
+            self.desk.note_need(is_needed, self.now)
 
 
 @pytest.fixture
@@ -314,3 +322,44 @@ def test_an_agent_that_was_started_twice_has_one_holder_until_that_falls_silent(
     bench.lease(2)
     both_speak(0.2, first)
     assert [probe.id for probe in bench.leased] == [1, 2]
+
+
+def resting(shards):
+    bench = Bench(Job(None, JOB.vantages, settings=Settings(shards=shards)))
+    bench.wait(2 * REST_AFTER_S, is_needed=False)
+    bench.grants.clear()
+    return bench
+
+
+@pytest.mark.parametrize("shards", [4, 40, 200])
+def test_all_shards_that_rest_together_cost_about_one_that_does_not(shards):
+    bench = resting(shards)
+    bench.wait(600, is_needed=False)
+    assert 0 < len(bench.grants) / 600 * shards * len(NAMES) < 2 * SHARD_BEATS_PER_S
+    assert bench.desk.alive == [0] and not bench.desk.counters["agents_lost"]
+
+
+def test_a_shard_that_wakes_leases_only_once_its_clock_has_been_read_again():
+    bench = resting(200)
+    bench.wait(200, is_needed=False)
+    while bench.now < bench.desk.awake_at:
+        bench.wait()
+    bench.lease(7)
+    bench.wait()
+    assert bench.leased and bench.session.clock.doubt_s < 0.005
+
+
+def test_an_agent_that_died_during_a_rest_is_missed_as_soon_as_ever():
+    bench = resting(200)
+    bench.wait(asking=False)
+    bench.wait(bench.desk.beat_s + DEAD_AFTER_S + 0.3, asking=False)
+    assert bench.desk.beat_s <= 2 and not bench.desk.alive
+
+
+def test_an_agent_joins_a_resting_shard_at_once_and_repeats_an_ask_that_is_lost():
+    bench = resting(200)
+    bench.sessions["v1"] = Session("v1", 1, bench.random), 0.0
+    bench.wait(0.5, is_needed=False)
+    assert bench.desk.alive == [0, 1]
+    bench.session.ask(bench.now)
+    assert bench.session.is_due(bench.now + 2)

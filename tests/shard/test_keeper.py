@@ -99,3 +99,22 @@ def test_a_growing_load_is_told_seldom_but_closely():
         told.add(told_s := advice(keeper).heat[router])
         assert max(load_s - 3.01, load_s / 1.51) <= told_s <= load_s
     assert len(told) < 25
+
+
+def test_a_keeper_that_has_stood_by_knows_what_one_that_starts_now_would():
+    a, b, c, d = addresses("a", 4)
+    batches = [
+        to_findings({"links": links([a, b], addresses("b", 4)), "identities": [(b, a), (d, c)]}),
+        to_findings({"hosts": [(c, a)], "limits": [(a, 0, 5.0, 9), (c, 0, 7.0, 9)]}),
+        to_findings({"identities": [(d, d)], "limits": [(a, 0, None, 0)]}),
+    ]
+    spare, fresh = Keeper(JOB, EPOCH, 0.0, stands_by=True), Keeper(JOB, EPOCH, 0.0, batches)
+    for batch in batches:
+        spare.follow([batch])
+    spare.take_office()
+    one, other = advice(spare), advice(fresh)
+    assert one.identities == other.identities and one.identities[b] == a
+    assert (one.news, one.hosts, one.limits) == (other.news, other.hosts, other.limits)
+    rates = [[each.calendar.routers[x].router.rate for x in (a, c)] for each in (spare, fresh)]
+    assert rates[0] == rates[1] and rates[0][1] <= 7 < rates[0][0]
+    assert caught_up(spare) == caught_up(fresh)

@@ -48,6 +48,17 @@ async def test_batches_come_back_shard_by_shard_and_in_order(cluster, size):
     assert numbers(await cluster.client().read(2)) == []
 
 
+async def test_a_follower_gets_each_batch_once_across_takeovers(cluster):
+    await cluster.start()
+    first, batches = await owner(cluster, 1, 2), cluster.client(beside=0).follow(1)
+    assert numbers(await anext(batches)) == [1, 2]
+    assert numbers(await anext(batches)) == []
+    await first.save(batch(3))
+    await owner(cluster, 4, epoch=2)
+    await owner(cluster, 10, shard=1)
+    assert numbers(await anext(batches)) == [3, 4, 10]
+
+
 async def test_batches_can_be_narrowed_and_sent_to_another_process(cluster):
     await cluster.start()
     findings = batch(1) | {"trees": pa.table({"tree": [0], "base": [0]})}

@@ -4,7 +4,7 @@ import math
 from random import Random
 
 from hopfleet.agent.clock import ShardClock
-from hopfleet.core.probes import MAX_DOUBT_S, Ask, Grant, Probe, Result
+from hopfleet.core.probes import MAX_BEAT_S, MAX_DOUBT_S, Ask, Grant, Probe, Result
 
 MAX_ASK_RESULTS = 4_096
 MAX_UNSAVED = 100_000  # with this many results waiting, leases are left unused
@@ -36,6 +36,7 @@ class Session:
         self._settled_at = math.inf
         self._delay_s = 0.0
         self._beat_s = FIRST_BEAT_S
+        self._rest_s = 0.0  # beyond a beat, once a shard that rests has answered the last Ask
         self._epoch, self._id, self._heard = NO_EPOCH, random.getrandbits(63), 0
         self._sent = self._saved = 0  # counts of this session's results
 
@@ -45,7 +46,7 @@ class Session:
 
     def is_due(self, now: float, is_beat: bool = False) -> bool:
         """On another session's beat it joins in, so that all come to share one."""
-        early_s = (JOINING if is_beat else SOONEST) * self._beat_s
+        early_s = (JOINING if is_beat else SOONEST) * self._beat_s + self._rest_s
         return now >= self._asked_at + early_s or now >= self.ask_at or self._has_news
 
     def ask(self, now: float) -> Ask:
@@ -54,7 +55,7 @@ class Session:
             start = first - self._saved
             results = self.unsaved[start : start + MAX_ASK_RESULTS]
             self._sent = first + len(results)
-        self._asked_at = now
+        self._asked_at, self._rest_s = now, 0.0
         self.ask_at = now if self._has_news else now + self._beat_s
         if self.clock.doubt_s <= GOOD_DOUBT_S:
             self._settled_at = min(self._settled_at, now)
@@ -84,7 +85,9 @@ class Session:
             self._restart(grant.epoch, now)
         elif grant.serial <= self._heard:
             return [], []
-        self._heard, self._beat_s = grant.serial, grant.beat_s
+        self._heard, self._beat_s = grant.serial, min(grant.beat_s, MAX_BEAT_S)
+        if grant.serial and (grant.beat_s > MAX_BEAT_S or self._rest_s):
+            self._rest(grant)
         self.silent_at = now + grant.beat_s + SILENT_AFTER_S
         self.clock.observe(grant.asked_at, grant.heard_at, grant.clock + held_s, now)
         delay_s = now - self.clock.offset_s - grant.clock - min(held_s, grant.spare_s)
@@ -101,6 +104,11 @@ class Session:
             self.ask_at = now  # the end of the round may wait for this
         fit = len(self.unsaved) < MAX_UNSAVED and self.clock.doubt_s <= MAX_DOUBT_S
         return grant.probes if fit else [], saved
+
+    def _rest(self, grant: Grant) -> None:
+        """An Ask that is lost may be the one that tells the shard of another relay."""
+        self._rest_s = grant.beat_s - self._beat_s if grant.asked_at == self._asked_at else 0.0
+        self.ask_at = self._asked_at + self._beat_s + self._rest_s
 
     def _restart(self, epoch: int, now: float) -> None:
         """A new owner has another clock, and none of the results that were not saved."""

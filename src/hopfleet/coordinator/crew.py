@@ -19,7 +19,7 @@ from hopfleet.control.tenure import TERM_S, Vacancy
 from hopfleet.coordinator import calls
 from hopfleet.coordinator.machines import this_machine
 from hopfleet.coordinator.placement import EARLY, REPLICAS, Host, misplaced, preferences
-from hopfleet.coordinator.state import KEEPER, Duty, shard_role
+from hopfleet.coordinator.state import KEEPER, KEEPERS, Duty, shard_role
 from hopfleet.coordinator.view import View
 from hopfleet.core.directory import Directory
 from hopfleet.core.history import Memory
@@ -136,7 +136,9 @@ class Crew:
         if duty.standby or not (round := self._view.state.round):
             return dict.fromkeys(duty.roles, 0.0)
         tallies = self._view.tallies.of(round)
-        return {KEEPER: EARLY} | {shard_role(n): each.progress for n, each in tallies.items()}
+        return dict.fromkeys([KEEPER, *KEEPERS], EARLY) | {
+            shard_role(n): each.progress for n, each in tallies.items()
+        }
 
     def _last_hosts(self, duty: Duty) -> dict[str, str]:
         seats = {role: self._view.seats.get(role) for role in duty.roles}

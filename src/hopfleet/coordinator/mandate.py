@@ -12,7 +12,15 @@ from typing import NoReturn
 
 import msgspec
 
-from hopfleet.control.tenure import ERA_KEY, TERM_S, Tenure, Vacancy, claim, holder_key
+from hopfleet.control.tenure import (
+    ERA_KEY,
+    TERM_S,
+    Tenure,
+    Vacancy,
+    claim,
+    holder_key,
+    wait_for_vacancy,
+)
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.fitness import FITNESS, Lag
 from hopfleet.coordinator.mirror import Mirror
@@ -46,6 +54,7 @@ class Mandate:
     def __init__(self, config: Config, seat: Seat, duty: Duty) -> None:
         self.keeper: str | None = None  # its address
         self.revision = -1  # of the job that the worker follows; the worker sets it
+        self.is_ready = False
         self._config, self._seat, self._duty = config, seat, duty
         self._confirmed_until = -math.inf
         self._pause = Pause()  # the last order when the worker began
@@ -53,7 +62,8 @@ class Mandate:
         self._is_recovering = True  # until the first
         self._claimed: Future[None] = Future()
 
-    async def claim(self, vacancy: Vacancy, highest: Highest) -> None:
+    async def claim(self, vacancy: Vacancy | None, highest: Highest) -> None:
+        """Without a vacancy, watch the keeper in office, and succeed it once this `is_ready`."""
         self._pause = highest.pause
         threading.Thread(target=self._run, args=(vacancy, highest.epoch), daemon=True).start()
         await asyncio.wrap_future(self._claimed)
@@ -69,18 +79,23 @@ class Mandate:
         """On `time.monotonic`. Grant nothing past it."""
         return min(self.tenure.authority_until, self._confirmed_until)
 
-    def _run(self, vacancy: Vacancy, floor: int) -> None:
+    def _run(self, vacancy: Vacancy | None, floor: int) -> None:
         try:
             asyncio.run(self._hold(vacancy, floor))
         except Exception:
-            log.exception("the tenure of %s failed", vacancy.role)
+            log.exception("the tenure failed")
             os._exit(1)
 
-    async def _hold(self, vacancy: Vacancy, floor: int) -> None:
+    async def _hold(self, vacancy: Vacancy | None, floor: int) -> None:
         control = self._config.control_store(self._seat.replica)
         payload = msgspec.json.encode(self._seat).decode()
-        if (tenure := await claim(control, vacancy, payload, floor=floor)) is None:
-            stop("another took the role first")
+        tenure = None
+        while tenure is None:
+            found = vacancy or await wait_for_vacancy(control, KEEPER, early=True)
+            while not (vacancy or self.is_ready):
+                await asyncio.sleep(EAGER_S)
+            if not (tenure := await claim(control, found, payload, floor=floor)) and vacancy:
+                stop("another took the role first")
         self.tenure = tenure
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._watch(Mirror(control, _FOLLOWED)))

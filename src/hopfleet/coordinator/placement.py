@@ -6,13 +6,16 @@ have the stores to keep; then to the emptiest.
 
 from collections import Counter
 from collections.abc import Mapping, Sequence
-from typing import NamedTuple
+from typing import NamedTuple, TypeAlias
 
-from hopfleet.coordinator.state import KEEPER
+from hopfleet.coordinator.state import KEEPER, twin_of
 
 REPLICAS = ""  # as one host: `succession` deals its roles out among them
 WORTHWHILE = 1.5  # times as fast
 EARLY = 0.5  # of a shard's work. Later, what a move undoes is not worth an evener load
+
+
+Rank: TypeAlias = tuple[float, bool, float]
 
 
 class Host(NamedTuple):
@@ -22,27 +25,35 @@ class Host(NamedTuple):
 
 
 def _weight(role: str) -> int:
-    return 2 if role == KEEPER else 1  # with its helper
+    return 2 if role.startswith(KEEPER) else 1  # with its helper
 
 
 def _loads(hosted: Mapping[str, str]) -> Counter[str]:
     return Counter(host for role, host in hosted.items() for _ in range(_weight(role)))
 
 
-def _rank(host: Host, load: int) -> tuple[float, bool, float]:
+def _rank(host: Host, load: int) -> Rank:
     """The less, the better. The first is by how much its roles are slowed down."""
     return max(1.0, load / host.room) / host.speed, host.name == REPLICAS, load / host.room
+
+
+def _choices(
+    role: str, hosted: Mapping[str, str], hosts: Sequence[Host]
+) -> list[tuple[bool, Rank, str]]:
+    loads, shunned = _loads(hosted), hosted.get(twin_of(role)) or None
+    return sorted(
+        (h.name == shunned, _rank(h, loads[h.name] + _weight(role)), h.name) for h in hosts
+    )
 
 
 def preferences(
     vacant: Sequence[str], hosted: Mapping[str, str], hosts: Sequence[Host]
 ) -> dict[str, list[str]]:
     """For each vacant role, the hosts to try. `hosted` says where the other roles are."""
-    loads, orders = _loads(hosted), {}
-    for role in vacant:
-        ranked = sorted((_rank(h, loads[h.name] + _weight(role)), h.name) for h in hosts)
-        orders[role] = [name for _, name in ranked]
-        loads[orders[role][0]] += _weight(role)
+    hosted, orders = dict(hosted), {}
+    for role in sorted(vacant, key=_weight, reverse=True):
+        orders[role] = [name for *_, name in _choices(role, hosted, hosts)]
+        hosted[role] = orders[role][0]
     return orders
 
 
@@ -55,7 +66,8 @@ def misplaced(
         if done >= 1 or (here := by_name.get(hosted.get(role, "?"))) is None:
             continue
         now = _rank(here, loads[here.name])
-        others = (_rank(h, loads[h.name] + _weight(role)) for h in hosts if h is not here)
+        shunned = here.name, hosted.get(twin_of(role)) or None
+        others = (_rank(h, loads[h.name] + _weight(role)) for h in hosts if h.name not in shunned)
         best = min(others, default=now)
         if WORTHWHILE * best[0] <= now[0] or (best < now and done < EARLY):
             found.append((now, -done, role))

@@ -29,6 +29,9 @@ STATE_KEY = "state/1"  # with the version of the format
 TALLIES_KEY = "tallies/1"  # apart, since every shard keeps reading the state
 LEADER = "leader"
 KEEPER = "keeper"
+# A large round's keeper takes many seconds to start. So there are two, each with a role of its own,
+# and one holds the role KEEPER too while the other stands by.
+KEEPERS, PAIRED_FROM = ("keeper-0", "keeper-1"), 5  # shards
 # Between rounds, one shard without targets serves live traces. It has a round number of its
 # own, so that agents never hand it a real round's results, or its results to a real round.
 # Another takes over once the map is built, to go by that.
@@ -81,7 +84,8 @@ class Duty(NamedTuple):
 
     @property
     def roles(self) -> list[str]:
-        return [KEEPER, *map(shard_role, range(self.shards))]
+        first, *others = KEEPERS if self.shards >= PAIRED_FROM else [KEEPER]
+        return [first, *map(shard_role, range(self.shards)), *others]
 
 
 class State(msgspec.Struct, frozen=True):
@@ -219,6 +223,11 @@ def shard_role(index: int) -> str:
     return f"shard-{index}"
 
 
+def twin_of(role: str) -> str:
+    """The role, if any, that is of no use on the same machine."""
+    return KEEPERS[1 - KEEPERS.index(role)] if role in KEEPERS else ""
+
+
 def succession(duty: Duty, role: str, seats: Mapping[str, Seat], replicas: list[str]) -> list[str]:
     """The order in which replicas try for a vacant role.
 
@@ -227,13 +236,14 @@ def succession(duty: Duty, role: str, seats: Mapping[str, Seat], replicas: list[
     """
     hosts = {r: seat.replica for r, seat in seats.items() if seat.is_of(duty)}
     failed = hosts.get(role)
-    weights = dict.fromkeys(duty.roles[1:], 2) | {KEEPER: 1}
+    weights = dict.fromkeys(duty.roles[1:], 2) | {duty.roles[0]: 1}
     load = {host: sum(w for r, w in weights.items() if hosts.get(r) == host) for host in replicas}
-    orders = {}
+    orders: dict[str, list[str]] = {}
     for orphan in (r for r in weights if hosts.get(r) == failed):
         first = duty.roles.index(orphan) % len(replicas)
         turns = replicas[first:] + replicas[:first]
-        orders[orphan] = sorted(turns, key=lambda host: (host == failed, load[host]))
+        taken = orders[twin][0] if (twin := twin_of(orphan)) in orders else hosts.get(twin)
+        orders[orphan] = sorted(turns, key=lambda host: (host == failed, host == taken, load[host]))
         load[orders[orphan][0]] += weights[orphan]
     return orders[role]
 

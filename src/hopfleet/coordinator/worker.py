@@ -22,7 +22,7 @@ from hopfleet.coordinator.mandate import Mandate, stop
 from hopfleet.coordinator.monitoring import monitor
 from hopfleet.coordinator.processes import Died, ForkServer, Helper
 from hopfleet.coordinator.reporting import FleetSink
-from hopfleet.coordinator.state import KEEPER, STANDBY, Duty, Phase, Seat
+from hopfleet.coordinator.state import KEEPER, KEEPERS, STANDBY, Duty, Phase, Seat
 from hopfleet.core._heap import use_huge_pages
 from hopfleet.core.bookings import TRACE_TIMEOUT_S, Slots
 from hopfleet.core.errors import HopfleetError, InputError
@@ -54,7 +54,7 @@ LEAST_SAVE_S, MOST_SAVE_S, SAVE_SHARE = 0.2, 0.6, 0.001  # of the worker's age
 REPORT_TIMEOUT_S = 30.0  # late advice is safe, and asking again would only add to the backlog
 TURNS_PER_TICK = 8  # of the loop, which reads only 32 KiB from a connection in each
 MAX_TRACES = 64  # live ones at once
-COLLECT_S = 1.0
+COLLECT_S = STAND_BY_S = 1.0
 BOOKING_LIMITS_MS = (10, 25, 50, 100, 200, 500, 1_000)  # Bookings are counted by their wait
 
 log = logging.getLogger(__name__)
@@ -79,7 +79,7 @@ async def run_worker(config: Config, replica: str, duty: Duty, vacancy: Vacancy)
     if not duty.standby:
         gc.disable()  # see _Worker._collect
         use_huge_pages()
-    kind: type[_Worker] = _KeeperWorker if vacancy.role == KEEPER else _ShardWorker
+    kind: type[_Worker] = _KeeperWorker if vacancy.role.startswith(KEEPER) else _ShardWorker
     worker = kind(config, replica, duty, vacancy)
     try:
         async with worker.held:
@@ -115,8 +115,8 @@ class _Worker:
         address = self.config.role_address(self.replica, self.place)
         reserved = reserve(address)
         address = join_address(split_address(address)[0], reserved.getsockname()[1])
-        seat = Seat(self.replica, address, self.duty.round)
-        self.mandate = Mandate(self.config, seat, self.duty)
+        self.seat = Seat(self.replica, address, self.duty.round)
+        self.mandate = Mandate(self.config, self.seat, self.duty)
         await self.mandate.claim(self.vacancy, await self.store.highest())
         began = monotonic()
         self.job = await self._load_job()
@@ -165,14 +165,15 @@ class _Worker:
 
     async def _revise(self) -> None:
         """A planner's vantages, targets and ties are fixed. Return if they change, for another."""
+        is_keeper = isinstance(self.planner, Keeper)
         while True:
             if (revision := self.mandate.state.revision) != self.mandate.revision:
                 before, self.job = self.job, await self._load_job()
                 if self.job.vantages != before.vantages:
                     return log.info("stopping: there are new vantages")
-                if self.vacancy.role != KEEPER and needs_new_plan(before, self.job):
+                if not is_keeper and needs_new_plan(before, self.job):
                     return log.info("stopping: other targets are blocked, or a router is split")
-                if self.vacancy.role == KEEPER and needs_new_identifier(before, self.job):
+                if is_keeper and needs_new_identifier(before, self.job):
                     return log.info("stopping: other addresses are listed")
                 if self.monitors(self.job) != self.monitors(before):
                     return log.info("stopping: monitoring was turned on or off")
@@ -185,24 +186,46 @@ class _KeeperWorker(_Worker):
     planner: Keeper
 
     async def start(self, previous: Path | None) -> list[Coroutine[Any, Any, None]]:
-        duty, epoch = self.duty, self.mandate.tenure.epoch
+        duty, epoch, role = self.duty, self.mandate.tenure.epoch, self.vacancy.role
+        self._office, claiming = self.mandate, None
+        if role in KEEPERS:
+            self._office = Mandate(self.config, self.seat, duty)
+            claiming = asyncio.create_task(self._office.claim(None, await self.store.highest()))
         if duty.standby:
             saved: Iterable[Findings] = ()
             if self.mandate.state.phase is Phase.SEALED:  # no map has the round's limits yet
                 saved = (await self.store.read(duty.round % STANDBY)).only(["identities", "limits"])
         else:
             # An empty log after the shards' own keeps the epoch if the control store is lost.
-            await self.store.take_over(duty.round, duty.shards, epoch)
-            saved = (await self.store.read(duty.round)).only(FOLLOWED)
-        self.planner = Keeper(self.job, epoch, monotonic(), saved, previous)
+            await self.store.take_over(duty.round, max(self.place, duty.shards), epoch)
+            self._batches = self.store.follow(duty.round)
+            saved = (await anext(self._batches)).only(FOLLOWED)
+        mark = 2 * epoch + bool(self.place)  # no other keeper of the round has it
+        self.planner = Keeper(self.job, mark, monotonic(), saved, previous, bool(claiming))
+        return [self._stand_by(claiming) if claiming else self._serve()]
+
+    async def _stand_by(self, claiming: asyncio.Task[None]) -> None:
+        """Keep up with what the shards save, until the other keeper has failed."""
+        self._office.is_ready, is_due = True, False
+        while not is_due:
+            is_due = bool((await asyncio.wait([claiming], timeout=STAND_BY_S))[0])
+            self.planner.follow((await anext(self._batches)).only(FOLLOWED))
+        self.planner.take_office()
+        log.info("in office")
+        pulse = asyncio.create_task(self._office.pulse())
+        await self._serve()
+        pulse.cancel()
+
+    async def _serve(self) -> None:
         self.server.handle(calls.BOOK, self._book)
         self.server.handle(calls.CONSULT, self._advise)
         self.server.handle(calls.SHARD_IDENTITIES, self._identities)
-        return [self._resolve()]
+        await self._resolve()
 
     def _book(self, post: calls.RoundBooking, _: Peer) -> Slots:
         self.check_round(post.round)
-        return self.planner.book(post.booking, monotonic(), self.mandate.authority_until)
+        until = min(self.mandate.authority_until, self._office.tenure.authority_until)
+        return self.planner.book(post.booking, monotonic(), until)
 
     def _advise(self, post: calls.Consultation, _: Peer) -> Advice:
         self.check_round(post.round)

@@ -18,6 +18,7 @@ LONG_LOOK = 9  # unanswered hops past a router, after which a trace ends
 # at most half of the doubt, which is about its shortest round trip.
 SLOT_WIDTH_S = 0.04
 MAX_DOUBT_S = 0.5  # an agent that knows the shard's clock no better than this gets no leases
+MAX_BEAT_S = 2.0  # unless the shard rests
 LATEST_SEND_S = SLOT_WIDTH_S + MAX_DOUBT_S / 2 + 0.02  # after a slot, drift included
 
 

@@ -55,6 +55,8 @@ def make_credentials(
     }
     fleet_path = directory / "authority" / "fleet.pem"
     missing = {path: peer for path, peer in holders.items() if not path.exists()}
+    if [*missing] == [worker_file(directory)] and not fleet_path.exists():
+        missing = {}  # a copy of older credentials, which works as before without
     if missing:
         fleet = _Authority(fleet_path, issued=coordinator_file(directory))
         for path, peer in missing.items():

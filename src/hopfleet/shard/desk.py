@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
 from hopfleet.core.job import Job
-from hopfleet.core.probes import MAX_DOUBT_S, SLOT_WIDTH_S, Ask, Grant, Probe, Result
+from hopfleet.core.probes import MAX_BEAT_S, MAX_DOUBT_S, SLOT_WIDTH_S, Ask, Grant, Probe, Result
 from hopfleet.shard.notebook import shared
 from hopfleet.shard.probation import Probation
 
@@ -26,8 +26,11 @@ BEHIND, RESTED = 0.05, -0.2
 FEW_MESSAGES_PER_S = 300  # in the fleet: a fifth of a core, which is not worth a longer hold
 BEAT_SPARE = 0.5  # of a beat, for which a relay may hold a Grant that brings no probes
 
-MIN_BEAT_S, MAX_BEAT_S = 0.5, 2.0
+MIN_BEAT_S = 0.5
 SHARD_BEATS_PER_S = 250
+# A shard with nothing to lease rests, and all that do share one shard's beats. On waking, it gives
+# the agents time to read its clock again. The first never rests, since it serves live traces.
+REST_AFTER_S, WAKING_S = 10.0, 1.0
 
 LEAD_MARGIN_S = 0.005
 DELAY_QUANTILE = 0.9
@@ -91,6 +94,9 @@ class Desk:
         self._by_name = {v.name: seat for v, seat in zip(job.vantages, self._seats, strict=True)}
         self._shards = job.settings.shards
         self.beat_s = min(max(len(job.vantages) / SHARD_BEATS_PER_S, MIN_BEAT_S), MAX_BEAT_S)
+        self._waking_beat_s = self.beat_s
+        self._resting_beat_s = self._shards * len(job.vantages) / SHARD_BEATS_PER_S
+        self._needed_at, self.awake_at = now, -math.inf
         self._hold_s = self._report_s = self._relief_s = self._leases_per_s = 0.0
         self._leases = 0  # since the last review
         self._due: dict[_Seat, float] = {}  # who gets a Grant, and the time that it has to spare
@@ -102,6 +108,10 @@ class Desk:
         self._stalled_s = 0.0
         self._ticked_at = self._reviewed_at = now
         self._review(now)
+
+    @property
+    def rests(self) -> bool:
+        return self.awake_at == math.inf
 
     def is_alive(self, vantage: int) -> bool:
         return self._seats[vantage].alive
@@ -166,7 +176,22 @@ class Desk:
         if not seat.alive or ask.doubt_s > MAX_DOUBT_S or ask.first > session.received:
             self._send(seat, now)
             self.counters["grants"] += 1
+        elif self.rests:
+            self._due[seat] = BEAT_SPARE * MAX_BEAT_S
         return seat.vantage, fresh
+
+    def note_need(self, is_needed: bool, now: float) -> None:
+        """Call every tick. Lease nothing before `awake_at`."""
+        if is_needed or self._uncut or self._cut:
+            self._needed_at = now
+            if self.rests:
+                self.beat_s, self.awake_at = self._waking_beat_s, now + WAKING_S
+                for seat in (self._seats[vantage] for vantage in self.alive):
+                    seat.heard_at, self._due[seat] = now - self._stalled_s, 0.0
+        elif self.awake_at < now > self._needed_at + REST_AFTER_S:
+            self._needed_at = now
+            if self._resting_beat_s > MAX_BEAT_S and not self.unsaved_acks:
+                self.beat_s, self.awake_at = self._resting_beat_s, math.inf
 
     def _may_work(self, seat: _Seat) -> bool:
         """While most are away the round waits anyway, so any agent's work is welcome."""
@@ -205,7 +230,7 @@ class Desk:
         if now - self._ticked_at > STALL_S:
             self._note_stall(now)
         self._ticked_at = now
-        if now >= self._reviewed_at + REVIEW_S:
+        if now >= self._reviewed_at + REVIEW_S * self.beat_s / self._waking_beat_s:
             self._review(now)
         expired, self._expired = self._expired, []
         return expired
@@ -359,7 +384,7 @@ class Desk:
         for seat in living:
             owed = idle and seat.session and seat.session.has_receipts
             if owed or now >= seat.sent_at + self.beat_s:
-                self._due.setdefault(seat, 0.0 if owed else BEAT_SPARE * self.beat_s)
+                self._due.setdefault(seat, 0.0 if owed else BEAT_SPARE * self._waking_beat_s)
 
 
 def _usual(delays: list[float]) -> float:

@@ -2,6 +2,7 @@
 
 import zlib
 from collections.abc import Sequence
+from functools import partial
 from typing import NamedTuple, TypeAlias
 
 import numpy as np
@@ -58,7 +59,18 @@ class Identifier:
         self.first = self._identities.settle() | _without_gains(_led_by_listed(saved, job), job)
         hosts = {self.first.get(piece, piece): host for piece, host in hosts.items()} | saved_hosts
         self.first_hosts = {piece: host for piece, host in hosts.items() if host != piece}
-        self._hosts = Hosts(self._identities, len(job.vantages), self.first_hosts, replies_in(last))
+        self._make_hosts = partial(
+            Hosts, self._identities, len(job.vantages), replies=replies_in(last)
+        )
+        self._hosts = self._make_hosts(self.first_hosts)
+
+    def inherit(self, job: Job, saved: Ties, saved_hosts: Ties) -> Ties:
+        """More that another keeper has published, before any is weighed. Return the new ties."""
+        self.first |= (ties := _without_gains(_led_by_listed(saved, job), job))
+        hosts = self.first_hosts | saved_hosts
+        self.first_hosts = {piece: host for piece, host in hosts.items() if host != piece}
+        self._hosts, self._is_current = self._make_hosts(self.first_hosts), False
+        return ties
 
     def weigh(self, evidence: Evidence) -> Verdict:
         identities, effort = self._identities, evidence.effort

@@ -3,8 +3,9 @@
 All that it knows can be rebuilt from saved findings and from the shards.
 """
 
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Iterable, Iterator
+from itertools import islice
 from pathlib import Path
 
 import pyarrow as pa
@@ -18,7 +19,7 @@ from hopfleet.core.reports import RouterLoad
 from hopfleet.maps.limits import read_limits
 from hopfleet.maps.reader import Map
 from hopfleet.planner.survey import SHARED
-from hopfleet.shard.identifier import Evidence, Identifier, Verdict, replies_in
+from hopfleet.shard.identifier import Evidence, Identifier, Ties, Verdict, replies_in
 from hopfleet.shard.load import Meter
 from hopfleet.shard.news import EVIDENCE, MOST_ROWS, TABLES, Feed, write_news
 from hopfleet.shard.notebook import gather, to_rows
@@ -31,12 +32,16 @@ RESOLVE_S = 0.025
 EFFORT, MOST_EFFORT = 0.1, 2.0
 MOST_NEWS_BYTES = 256 << 10  # in one Advice
 MOST_SIGHTINGS = 5_000
+MOST_CREDITS = 1_000  # interfaces at a time, since all probing waits meanwhile
 # A load is passed on when it has moved by this share of the hottest router's, or of its own.
 HEAT_STEP, OWN_STEP = 0.005, 0.5
 
 
 class Keeper:
-    """`saved` is every batch saved so far in this round, and `previous` the last map."""
+    """`saved` is every batch saved so far in this round, and `previous` the last map.
+
+    One that `stands_by` is given further batches with `follow`, and serves after `take_office`.
+    """
 
     def __init__(
         self,
@@ -45,6 +50,7 @@ class Keeper:
         now: float,
         saved: Iterable[Findings] = (),
         previous: Path | None = None,
+        stands_by: bool = False,
     ) -> None:
         self._job, self._epoch = job, epoch
         self.calendar = Calendar(job, epoch, now)
@@ -59,23 +65,41 @@ class Keeper:
         self._sightings: list[tuple[Address, int]] = []
         self._sighted: set[Address] = set()
         self._credited: set[int] = set()
+        self._uncredited: Counter[Address] = Counter()
         self._traced: set[int] = set()
         last = None if previous is None else Map(previous)
+        self._saved = [tables := gather(map(without_inherited_verdicts, saved))]
+        self._last_limits = read_limits(last.directory) if last else []
+        published: dict[Address, Address] = dict(to_rows(tables["identities"]))
+        is_first = not any(len(tables[name]) for name in EVIDENCE)
+        self.identifier = Identifier(job, last, published, dict(to_rows(tables["hosts"])), is_first)
+        self._hosts: list[tuple[Address, Address]] = []
+        self._inherit(self.identifier.first, self.identifier.first_hosts, published)
+        self.calendar.remember(replies_in(last))
+        if not stands_by:
+            self.take_office()
+
+    def follow(self, saved: Iterable[Findings]) -> None:
         tables = gather(map(without_inherited_verdicts, saved))
+        if any(map(len, tables.values())):
+            self._saved.append(tables)
+            published: dict[Address, Address] = dict(to_rows(tables["identities"]))
+            hosts: dict[Address, Address] = dict(to_rows(tables["hosts"]))
+            self._inherit(self.identifier.inherit(self._job, published, hosts), hosts, published)
+
+    def _inherit(self, identities: Ties, hosts: Ties, published: Ties) -> None:
+        routers = self.calendar.routers
+        routers.identify(identities)
+        routers.moved |= {address: routers[address].router.identity for address in published}
+        routers.host({piece: None if host == piece else host for piece, host in hosts.items()})
+        self._hosts += hosts.items()
+
+    def take_office(self) -> None:
+        tables, self._saved = gather(self._saved), []
         self._unweighed = deque((name, part) for name in EVIDENCE for part in _parts(tables[name]))
         self.busy = bool(self._unweighed)  # catching up
-        routers = self.calendar.routers
-        published: dict[Address, Address] = dict(to_rows(tables["identities"]))
-        hosts: dict[Address, Address] = dict(to_rows(tables["hosts"]))
-        self.identifier = Identifier(job, last, published, hosts, not self.busy)
-        routers.identify(self.identifier.first)
-        routers.moved |= {address: routers[address].router.identity for address in published}
-        routers.host(self.identifier.first_hosts)
-        self._hosts = list(self.identifier.first_hosts.items())
-        self.calendar.remember(replies_in(last))
-        self.calendar.learner.restore(
-            [*(read_limits(last.directory) if last else ()), *to_rows(tables["limits"])]
-        )
+        self._hosts = list(dict(self._hosts).items())
+        self.calendar.learner.restore([*self._last_limits, *to_rows(tables["limits"])])
         self._history = [(name, part) for name in SHARED for part in _parts(tables[name])]
         # A running shard skips the history. A lost link only costs probes, but an offer is awaited.
         for shard, offer in {row[0]: row for row in to_rows(tables["backlogs"])}.items():
@@ -169,7 +193,10 @@ class Keeper:
         self._sighted.update(report.sightings)
         if report.shard not in self._credited:
             self._credited.add(report.shard)
-            self.calendar.credit(report.replies)
+            self._uncredited.update(report.replies)
+        if self._uncredited:
+            some = list(islice(self._uncredited, MOST_CREDITS))
+            self.calendar.credit({address: self._uncredited.pop(address) for address in some})
         if report.traced:
             self._traced.add(report.shard)
 

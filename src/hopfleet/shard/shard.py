@@ -139,6 +139,8 @@ class Shard:
         gap_s = now - self._ticked_at
         self._desk.note_pace(gap_s, is_behind=self._was_busy or gap_s > LATE_TICK_S)
         self._ticked_at, self._was_busy = now, self.busy
+        has_probes = self._may_probe and self.prober.waiting > 0
+        self._desk.note_need(has_probes or not self._index, now + self._ahead_s)
         if self._aliasing and now > self._heard_all_at + ALIAS_GRACE_S:
             self._aliasing.stopped = True
 
@@ -149,7 +151,8 @@ class Shard:
     def booking(self, now: float, authority_until: float) -> Booking | None:
         """For the calendar, after each tick. Hand the answer to `lease` before asking again."""
         self._may_probe = now < authority_until
-        may_claim = self._may_probe and len(self._notebook) < MOST_UNSAVED
+        is_awake = now + self._ahead_s >= self._desk.awake_at
+        may_claim = self._may_probe and is_awake and len(self._notebook) < MOST_UNSAVED
         return self.prober.booking(now + self._ahead_s, may_claim)
 
     def lease(self, slots: Slots, now: float, authority_until: float) -> None:
@@ -214,7 +217,7 @@ class Shard:
             probes=prober.sent,
             probes_per_s=(prober.sent - counted[0][1]) / max(now - counted[0][0], TICK_S),
             waiting=prober.waiting,
-            agents=[names[vantage] for vantage in self._desk.alive],
+            agents=[names[vantage] for vantage in self._desk.alive if not self._desk.rests],
             counters=dict(self._desk.counters + self._liaison.counters)
             | {f"probes_{step}": count for step, count in prober.counters.items()},
             hottest=self._liaison.loads,

@@ -134,6 +134,14 @@ class Store:
         """Every batch saved so far, and for each shard perhaps one that is still being saved."""
         return await self._read(round, Marks())
 
+    async def follow(self, round: int) -> AsyncIterator[Batches]:
+        """As `read`, and then whenever it is asked, the batches that have been saved since."""
+        had = None
+        while True:
+            found = await self._logs.read(round, lambda log: log.shard is not None, Marks(), had)
+            had = found.counts
+            yield Batches(found.records, found.scratch)
+
     async def seal(self, round: int) -> Batches:
         """End the round. Return every batch that was, or will yet be, acknowledged in it."""
         return await self._read(round, Marks(round=round, sealed=round))

@@ -10,6 +10,7 @@ import logging
 import os
 import secrets
 import time
+from collections import Counter
 from collections.abc import Callable, Collection
 from contextlib import suppress
 from pathlib import Path
@@ -29,6 +30,8 @@ from hopfleet.store.quorum import RETRY_S, Replicas, merged
 from hopfleet.store.shelf import Shelf
 
 History: TypeAlias = list[tuple[Term, int]]  # each segment's term, and how many records count
+
+Counts: TypeAlias = Counter[Segment]
 
 logger = logging.getLogger(__name__)
 
@@ -52,9 +55,13 @@ class _Gap(Unavailable):
 
 
 class Snapshot:
-    """Logs as they were at one time, in local files that last as long as `scratch`."""
+    """Logs as they were at one time, in local files that last as long as `scratch`.
 
-    def __init__(self, directory: Path, holdings: dict[Client, Holdings]) -> None:
+    It leaves out the first records of each segment, as many as the reader has `had`.
+    """
+
+    def __init__(self, directory: Path, holdings: dict[Client, Holdings], had: Counts) -> None:
+        self.counts = had.copy()  # with its own
         self.scratch = Scratch(Shelf(directory).scratch)
         self.history: History = []  # of the log that was added last
         self.records: list[Location] = []  # but for each segment's record 0
@@ -67,6 +74,8 @@ class Snapshot:
     async def add(self, latest: Segment, replicas: Replicas) -> None:
         held = [each.segments.get(latest, protocol.Held()) for each in self._holdings.values()]
         end = max(each.end for each in held)
+        if end <= self.counts[latest]:
+            return
         try:
             own = await self._locate(latest, end)
         except _Gap as gap:
@@ -76,7 +85,8 @@ class Snapshot:
         self.history = msgspec.msgpack.decode(own[0].read(), type=History)
         self.history.append((latest.term, end))
         for term, count in self.history:
-            self.records += (await self._locate(Segment(latest.log, term), count))[1:]
+            self.records += (await self._locate(segment := Segment(latest.log, term), count))[1:]
+            self.counts[segment] = max(count, self.counts[segment])
         # A writer saves one record at a time, so only the last can be short of a majority.
         if any(end - 1 not in each for each in held):
             last = Record(latest, end - 1, own[-1].read())
@@ -85,18 +95,19 @@ class Snapshot:
             )
 
     async def _locate(self, segment: Segment, count: int) -> list[Location]:
-        if segment not in self._found:
+        if not (segment in self._found or self.counts[segment]):
             self._found[segment] = await asyncio.to_thread(self._link, segment)
-        found = self._found[segment]
+        found = self._found.setdefault(segment, {})
+        sequences = [0, *range(self.counts[segment] or 1, count)]
         path = self._fetched / segment.name
         for client, holdings in self._holdings.items():
             held = holdings.segments.get(segment, ())
-            wanted = [each for each in range(count) if each not in found and each in held]
+            wanted = [each for each in sequences if each not in found and each in held]
             with suppress(Unavailable):
                 async for payloads in transfer.fetch(client, segment, wanted):
                     found |= _at(path, await asyncio.to_thread(segments.append, path, payloads))
         try:
-            return [found[sequence] for sequence in range(count)]
+            return [found[sequence] for sequence in sequences]
         except KeyError as error:
             raise _Gap(segment, error.args[0]) from None
 
@@ -163,17 +174,25 @@ class Logs:
         await writer.append(msgspec.msgpack.encode(snapshot.history))
         return snapshot, writer
 
-    async def read(self, round: int, wanted: Callable[[Log], bool], marks: Marks) -> Snapshot:
+    async def read(
+        self, round: int, wanted: Callable[[Log], bool], marks: Marks, had: Counts | None = None
+    ) -> Snapshot:
         """Some of a round's logs, once a majority has `marks`."""
 
         def check(seen: Marks) -> None:
             if not seen.keeps(Log(JOB, round)):
                 raise NotKept(f"round {round} was pruned")
 
-        return await self._snapshot(marks, lambda log: log.number == round and wanted(log), check)
+        return await self._snapshot(
+            marks, lambda log: log.number == round and wanted(log), check, had
+        )
 
     async def _snapshot(
-        self, marks: Marks, wanted: Callable[[Log], bool], check: Callable[[Marks], None]
+        self,
+        marks: Marks,
+        wanted: Callable[[Log], bool],
+        check: Callable[[Marks], None],
+        had: Counts | None = None,
     ) -> Snapshot:
         while True:
             holdings = await self._replicas.merge(marks)
@@ -182,7 +201,7 @@ class Logs:
             ordered = sorted(listed, key=lambda segment: (segment.log.shard or 0, segment.term))
             latest = {segment.log: segment for segment in ordered if wanted(segment.log)}
             try:
-                snapshot = Snapshot(self._directory, holdings)
+                snapshot = Snapshot(self._directory, holdings, had or Counter())
                 for segment in latest.values():
                     await snapshot.add(segment, self._replicas)
                 return snapshot
