@@ -1,6 +1,6 @@
 """Links that are down: their events, the watch for their return, and the damping of flaps."""
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field
 from itertools import chain, count, groupby
 
@@ -78,6 +78,16 @@ class Failures:
         known = [*self._open.values(), *(failure for at, failure in self._returned if at > since)]
         routers = self._routers(path)
         return next((each for each in known if self._lies_among(each, routers)), None)
+
+    def is_beside(self, courses: Sequence[Course], last_normal: float) -> bool:
+        """Whether all pass an end of one failed link, and have left no wire that outlasted it.
+        Their paths may lack the branch that crossed it."""
+        wires, identity = self._wires, self._wires.baseline.identity
+        shared = set.intersection(*(wires.baseline.identities(it.hops.values()) for it in courses))
+        failed = [
+            wire for it in self._open.values() if last_normal <= it.settled_at for wire in it.wires
+        ]
+        return not shared.isdisjoint(identity[wires.near[failed]].tolist())
 
     def takes_new_link(self, course: Course) -> bool:
         """One that an event has named, in either direction."""

@@ -97,6 +97,8 @@ class Reroutes:
         is_confirmed = others or is_watched or await self._ends_elsewhere(first)
         if not is_confirmed or self._is_diverted(spot, times.first_seen):
             return
+        if self._failures.is_beside([first, *others], times.last_normal):
+            return
         answers = {spot: first.before[hop]} | {each: drawn[each] for each in changed}
         shared = [
             h for h, a in first.strange.items() if all(a in it.hops.values() for it in others)

@@ -12,12 +12,13 @@ import numpy as np
 from hopfleet.core.addresses import share_a_link
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, distinct, find, hashed, inverse
+from hopfleet.maps.arrays import NONE, Array, distinct, find, hashed, inverse, run_starts
 from hopfleet.maps.hops import flow_steps
 from hopfleet.maps.sightings import link_key, link_of
 from hopfleet.monitor.baseline import SPOT, Baseline, Spot, spot_array, spots_in
 
 PLACES = 4  # for witnesses that differ in their vantages, and as many for origins
+DRAWN = 100  # of its replies, which compete for those
 _REPLIES_AT_ONCE = 1 << 18
 
 
@@ -38,6 +39,7 @@ class Wires:
         # Such an address is a loopback, an egress or on a LAN, so the hop before tells the wire.
         self.is_shared = ways_in[self.far] > 1
         self.witnesses = np.zeros((len(self), 2 * PLACES + 1), SPOT)
+        self._offered, self._random = np.zeros(len(self), int), np.random.default_rng(0)
         self._find_witnesses()
         # So may be a router's only one, which a detour would show too. That matters in transit.
         is_sole = (
@@ -102,7 +104,8 @@ class Wires:
         sole = inverse(np.where(self.is_shared, NONE, self.far), len(baseline.router))
         cuts = replies.key.searchsorted(replies.key[::_REPLIES_AT_ONCE] >> 16 << 16)
         for bounds in pairwise([*cuts, len(replies.key)] if len(replies.flow_key) else []):
-            rows = np.arange(*bounds)
+            part = slice(*bounds)  # a probe's repeats mostly follow one another
+            rows = bounds[0] + run_starts(hashed(replies.key[part], replies.flow_key[part]))
             near, far, gap, *_ = flow_steps(replies, rows)
             self._offer(self._between(replies.address[near], replies.address[far], gap), far)
             rows = rows[replies.outcome(rows) == Outcome.TIME_EXCEEDED]
@@ -117,12 +120,11 @@ class Wires:
         self.witnesses["hop"] *= baseline.allows(self.witnesses.ravel()).reshape(-1, 2 * PLACES + 1)
 
     def _offer(self, wires: Array, rows: Array) -> None:
-        spots, wires = self.baseline.spots_of(rows[wires != NONE]), wires[wires != NONE]
+        """A reservoir sample, so that a busy wire's witnesses come from all over the round."""
+        rows, wires = rows[wires != NONE], wires[wires != NONE]
+        np.add.at(self._offered, wires, 1)
+        is_drawn = self._random.random(len(wires)) * self._offered[wires] < DRAWN
+        spots, wires = self.baseline.spots_of(rows[is_drawn]), wires[is_drawn]
         traits = spots["vantage"], self.baseline.origin[spots["prefix"]]
         for first, trait in zip((1, 1 + PLACES), traits, strict=True):
-            places = first + (hashed(trait, wires) >> 40) % PLACES
-            # The highest draw stays, or the last prefixes would get every busy wire's probes.
-            held = self.witnesses[wires, places]
-            draws = [hashed(wires, each["prefix"], each["vantage"]) for each in (spots, held)]
-            wins = (held["hop"] == 0) | (draws[0] > draws[1])
-            self.witnesses[wires[wins], places[wins]] = spots[wins]
+            self.witnesses[wires, first + (hashed(trait, wires) >> 40) % PLACES] = spots
