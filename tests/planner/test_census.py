@@ -51,14 +51,14 @@ def test_every_last_hop_of_a_generated_network_is_found():
     assert len(count.wrong()) + len(count.unfinished()) <= len(count.ends) / 1000
 
 
-def test_a_large_last_hop_answers_about_once_for_each_prefix_and_its_upstream_hardly_at_all():
+def test_a_large_last_hop_answers_about_once_for_each_prefix_and_its_upstream_for_the_dark():
     fates = [Fate.DARK] * 14 + [Fate.ANSWERS] * 2 + [Fate.UNREACHABLE] * 2 + [Fate.LATE_UNREACHABLE]
     drawing = Drawing().sites(SITE, targets=2_000, fates=fates)
     count = count_right(drawing)
     second_looks = 2_000 * 3 // len(fates)  # at each refusal
     assert requests_at(count, *drawing.routers("edge0")) < 2_000 + second_looks + 450  # samples
-    assert requests_at(count, *drawing.routers("agg0")) < 10
-    assert count.probes < 16 * 2_000
+    assert requests_at(count, *drawing.routers("agg0")) < 2_000 * 14 // len(fates)
+    assert count.probes < 16.5 * 2_000
 
 
 def test_each_kind_of_ending_is_told_apart():

@@ -8,7 +8,6 @@ from hopfleet.planner.census.inquiry import Inquiry
 from tests.planner.test_census import count_right, requests_at
 from tests.planner.test_passing_ends import ENDINGS, KINDS, as_one_origin, check, disturb, sites
 from tests.support.census import Count
-from tests.support.known import known_issue
 
 __all__ = ["disturb"]
 
@@ -81,6 +80,7 @@ def stopped_at_a_busy_router(disturb, vantage, kind, count, fates):
         ("hole", 1, [Fate.ANSWERS]),
         ("hole", 1, [Fate.LOOP]),
         ("no route", 1, [Fate.DARK]),
+        ("hole", 1, [Fate.DARK]),
         ("hole", 60, [Fate.DARK]),
         ("hole", 60, USUAL),
     ],
@@ -91,6 +91,10 @@ def test_a_busy_last_hop_stops_one_vantage_on_its_way_to_another(
     check(stopped_at_a_busy_router(disturb, vantage, kind, count, fates))
 
 
-@known_issue("vantages that are stopped at one router")
-def test_and_so_few_dark_prefixes_that_its_sample_has_none(disturb):
-    check(stopped_at_a_busy_router(disturb, 0, "hole", 1, [Fate.DARK]))
+def test_a_shard_that_is_short_of_cpu_keeps_a_large_blocks_last_hop_busy():
+    def wake_late(count):
+        sleep = count.prober.sleep
+        count.prober.sleep = lambda seconds: sleep(seconds + 6)
+
+    count = count_right(Drawing().sites("core agg edge", 1, 2_000, [Fate.DARK]), prepare=wake_late)
+    assert max(count.heard_at.values()) < 300

@@ -12,6 +12,7 @@ from typing import Protocol
 
 import numpy as np
 
+from hopfleet.core.addresses import Address
 from hopfleet.core.tasks import Future, Turnstile
 from hopfleet.maps.arrays import NONE
 from hopfleet.planner import constants
@@ -48,6 +49,7 @@ class _Cohort:
     winner: Model | None = None  # unless a second opinion is wanted
     is_beaten: bool = False  # by another router, so that a second opinion needs its own long look
     lengths: defaultdict[View, Lengths] = field(default_factory=lambda: defaultdict(Lengths))
+    ways_in: set[Address] = field(default_factory=set)  # before its last hop, for second vantages
 
 
 class Cohorts:
@@ -132,7 +134,7 @@ class Cohorts:
             self._known[key] = descent = Descent(view, "far", self._take_first, {far: None}, guess)
             descent.wait_s = constants.DISCOVERY_S  # or a late refusal would be drawn many times
             descent.look, descent.pace = constants.LONG_LOOK, self._paces[view]
-        self._times[row, 0] = self._prober.now
+        self._times[row, 0] = self._descents.clock
         self._descents.start(self._known[key], row, prefix)
 
     def _make_room(self) -> None:
@@ -142,9 +144,9 @@ class Cohorts:
             self._context.bulk.leave()
 
     def _take_first(self, descent: Descent, row: int, sight: Sight | None, sent: float) -> None:
-        has_queued = self._prober.now - self._times[row, 0] > QUEUED_S
+        has_queued = self._descents.clock - self._times[row, 0] > QUEUED_S
         width = max(self._window.width + (-0.5 if has_queued else GROWTH), constants.FIRST_PREFIXES)
-        self._window.width = min(width, constants.WIDEST_WINDOW)
+        self._window.width = min(width, constants.BULK_WINDOW)
         self._paces[descent.view].room += MORE_ROOM
         if self._views.hands > 1 and not self._is_dealt:
             for each in self._known.values():
@@ -159,8 +161,11 @@ class Cohorts:
     def _take_second(self, descent: Descent, row: int, sight: Sight | None, sent: float) -> None:
         first = self._cohorts[self._first[row]]
         [model], lengths = first.models, first.lengths[descent.view]
-        is_alike = sight and not sight.top and sight.sender in (NONE, model.sight.sender)
-        if is_alike and self._is_spared[row]:
+        is_alike = sight and sight.sender in (NONE, model.sight.sender)
+        if sight and is_alike and self._is_spared[row] and sight.top < descent.guess[1]:
+            if sight.top and (way_in := self._prober.addresses[sight.router]) not in first.ways_in:
+                first.ways_in.add(way_in)
+                return self._ask_second(row, first, is_spared=False)
             lengths.add(descent.guess[1])
             return self._end(row, model, 0)
         if sight and sight.top:
@@ -220,17 +225,25 @@ class Cohorts:
             self._first[row] = cohort.number
         if winner:
             return self._end(row, winner, models.index(winner))
-        self._ask_second(row, cohort)
+        self._ask_second(row, cohort, is_spared=self._spares(cohort))
 
-    def _ask_second(self, row: int, cohort: _Cohort) -> None:
+    def _spares(self, cohort: _Cohort) -> bool:
         """Whether a router stops the first vantage is a question about the router, so a busy one
-        answers for a sample. For its other prefixes the second vantage only looks past it."""
-        [model], precedents, context = cohort.models, self._block.precedents, self._context
-        own, trace, address = model.opinion.view, model.opinion.trace, model.opinion.address
-        is_dear = bool(trace.refusal and self._prober.learned_rate(address))
-        is_spared = model.record.is_undisputed and (
-            is_dear or context.spares_second_opinion(address)
+        answers for a sample, unless those before it are busier still."""
+        [model], prober = cohort.models, self._prober
+        address = model.opinion.address
+        is_dear = bool(model.opinion.trace.refusal and prober.learned_rate(address))
+        return (
+            model.record.is_undisputed
+            and (is_dear or self._context.spares_second_opinion(address))
+            and all(prober.load_s(each) <= prober.load_s(address) for each in cohort.ways_in)
         )
+
+    def _ask_second(self, row: int, cohort: _Cohort, *, is_spared: bool) -> None:
+        """For a spared prefix, the second vantage looks past the last hop. For a dark one it also
+        asks the hop before, since its path may end elsewhere and be no longer."""
+        [model], precedents = cohort.models, self._block.precedents
+        own, trace, address = model.opinion.view, model.opinion.trace, model.opinion.address
         if not (view := self._views.next([own.vantage], precedents.rivals.get(address))):
             return self._hand_over(row, self._begun(row, [model]))
         if is_spared and trace.refusal:  # which no probe passes, so its second look must serve
@@ -245,7 +258,9 @@ class Cohorts:
             descent = Descent(view, "second", self._take_second, {hop: likely}, guess, address)
             descent.wait_s = constants.DISCOVERY_S * trace.is_late()
             descent.look = constants.LONG_LOOK if cohort.is_beaten else 1
-            descent.comes_down, self._known[key] = not is_spared, descent
+            if is_spared:
+                descent.spared, descent.comes_down = guess[1], not trace.arrival
+            self._known[key] = descent
         self._descents.start(self._known[key], row, self._prefixes[row])
 
     def _begun(self, row: int, models: list[Model]) -> list[Begun]:

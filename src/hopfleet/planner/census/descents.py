@@ -70,6 +70,7 @@ class Descent:
     comes_down: bool = True
     pace: Pace | None = None
     look: int = 0  # hops past the router
+    spared: int = 0  # a hop that is not asked
     after: Trace | None = None  # like each one's so far, by which the budget knows who may answer
 
     def odds(self, why: int, hop: int) -> Odds:
@@ -104,7 +105,12 @@ class Descents:
         self._descents: dict[int, Descent] = {}  # that have rows
         self._users: Counter[int] = Counter()  # those rows
         self._new: deque[tuple[Descent, int, int, int]] = deque()
-        self._is_running, self._ending = False, NONE
+        self._is_running, self._ending, self._late_s = False, NONE, 0.0
+
+    @property
+    def clock(self) -> float:
+        """Seconds, without those in which the rows have waited for their shard's CPU."""
+        return self._prober.now - self._late_s
 
     def start(self, descent: Descent, tag: int, prefix: int) -> None:
         self._new.append((descent, tag, prefix, descent.view.asker.next_rank(is_descent=True)))
@@ -128,7 +134,8 @@ class Descents:
             self._take(self._waves.take() if self._new else await self._waves.receive())
             self._plan(np.flatnonzero((self._rows["descent"] != 0) & (self._rows["flying"] == 0)))
             self._begin([self._new.popleft() for _ in range(min(len(self._new), BEGUN_AT_ONCE))])
-            await self._prober.sleep(TICK_S)
+            await self._prober.until(due := self._prober.now + TICK_S)
+            self._late_s += max(self._prober.now - due - TICK_S, 0.0)
         self._is_running, self._rows = False, np.zeros(0, _ROW)
 
     def _begin(self, new: list[tuple[Descent, int, int, int]]) -> None:
@@ -220,7 +227,8 @@ class Descents:
         descents = [self._descents[each] for each in ids.tolist()]
         starts = [(each.guess[1] or each.view.first_hop) * each.comes_down for each in descents]
         start, look = np.array(starts)[own], np.array([each.look for each in descents])[own]
-        top, asked, is_reached = it["top"], it["asked"], it["sender"] == TARGET
+        spared = np.array([each.spared for each in descents])[own]
+        top, asked, is_reached = it["top"], it["asked"] | 1 << spared, it["sender"] == TARGET
         last = np.where(is_reached, it["distance"] - 1, constants.LONGEST_PATH)  # for a router
 
         start = np.where((it["is_exact"] > 0) & (start > 0), last, np.minimum(start, last))
@@ -230,7 +238,7 @@ class Descents:
         is_furthest = asked >> top == 1  # so a loop may answer all the hops after it
         why = np.select([top == 0, is_furthest], [_DOWN, _UP], _PAST)
         hops = np.select([why == _DOWN, why == _UP], [down, past & -past], past)
-        hops[it["is_odd"] | (it["sender"] >= 0)] = 0
+        hops[it["is_odd"] | (it["sender"] >= 0) | ((top > 0) & (top < spared))] = 0
 
         goes = hops > 0
         paces = [each.pace or Pace(len(rows)) for each in descents]

@@ -8,7 +8,8 @@ from hopfleet.core.addresses import Address
 
 ALL_ASKED = 32  # of a router's prefixes; after so many, the chance to be asked falls
 LEAST_SHARE = 1 / 64  # so that a dozen of a busy router's are asked while any outage lasts
-COOL, MOST_COOL = 0.25, 500  # of the busiest one's prefixes, and at most; it has replies to spare
+# A router has replies to spare for this share of the busiest one's prefixes, or for so many.
+COOL, LEAST_COOL = 0.25, 128
 
 
 class Pool:
@@ -33,5 +34,5 @@ class Pool:
         count = self._counts[router] = self._counts[router] + part + 1
         self._most = max(self._most, count)
         chance = max(ALL_ASKED / count, LEAST_SHARE)
-        is_cool = unless_cool and count <= min(COOL * self._most, MOST_COOL)
+        is_cool = unless_cool and count <= max(COOL * self._most, LEAST_COOL)
         return not is_cool and self._random.random() >= chance
