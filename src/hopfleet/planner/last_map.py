@@ -1,5 +1,7 @@
 """The last map, in this round's ids. It says where to look, and is never evidence."""
 
+from collections import defaultdict
+from collections.abc import Iterable
 from pathlib import Path
 
 import numpy as np
@@ -47,3 +49,18 @@ class LastMap:
         """The tree of its routing class, or NONE."""
         tree = self.tree(prefix)
         return tree if tree == NONE or self._old.base[tree] == NONE else int(self._old.base[tree])
+
+    def standing(self, prefix: int) -> int:
+        """0 if it led a class's tree, 1 if a tail, and else 2."""
+        row = self.prefixes.item(prefix)
+        if row == NONE or self._old.tree.item(row) != row:
+            return 2
+        return int(self._old.base.item(row) != NONE)
+
+    def classes(self, prefixes: Iterable[int]) -> list[list[int]]:
+        """Those that were in any, by class. The largest class is first, and in each its leader."""
+        classes: defaultdict[int, list[int]] = defaultdict(list)
+        for prefix in sorted(prefixes, key=self.standing):
+            classes[self.base(prefix)].append(prefix)
+        classes.pop(NONE, None)
+        return sorted(classes.values(), key=len, reverse=True)

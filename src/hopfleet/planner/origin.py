@@ -7,10 +7,12 @@ from contextlib import suppress
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import chain, compress
+from typing import TypeAlias
 
 from hopfleet.core.addresses import is_identity
 from hopfleet.core.findings import Ending
 from hopfleet.core.tasks import Future, Group, Task
+from hopfleet.maps.arrays import NONE
 from hopfleet.planner import constants
 from hopfleet.planner.census import Census, End
 from hopfleet.planner.graph import Interface, Node
@@ -31,6 +33,9 @@ USUAL_CLASSES = 8  # in a block, at most; few origins have more providers
 TREE_PROBES = 8  # for each vantage, with the searches
 TICK_S = 1.0  # in which the census's ends gather
 BATCH, BATCHES_AT_ONCE = 512, 8  # prefixes; a batch goes on when its last answer is in
+
+# Of strangers: how they differ, the classes that they have left, and their last map's class.
+_Kind: TypeAlias = tuple[Difference, frozenset[Route], Task[Route] | None]
 
 
 @dataclass(frozen=True)
@@ -54,7 +59,12 @@ class Crew:
 
 class Origin:
     """A prefix is compared with a class's tree up to the last network, and then with the tail for
-    its last hop. If it differs from either, it goes to another class and begins again."""
+    its last hop. If it differs from either, it goes to another class and begins again.
+
+    The last map's classes get their trees at once. Their prefixes still begin with the first class,
+    and try their last one next. So they pass a cold round's tests, and classes that have become
+    alike merge.
+    """
 
     def __init__(self, crew: Crew, prefixes: list[int], destination: Destination) -> None:
         self.prefixes = prefixes
@@ -66,8 +76,8 @@ class Origin:
         self._waiting: defaultdict[Route, list[int]] = defaultdict(list)  # for a fit leader
         self._at: dict[int, Route | Site] = {}  # with which each prefix was last to be compared
         self._left: dict[int, frozenset[Route]] = {}  # by strangers
-        self._homes: dict[tuple[Difference, frozenset[Route]], Task[Route | None]] = {}
-        self._founded: list[tuple[Route | Site, Task[Route]]] = []  # for strangers to the first
+        self._homes: dict[_Kind, Task[Route | None]] = {}
+        self._founded: list[tuple[Route | Site | None, Task[Route]]] = []  # for whose strangers
         self._joined: dict[int, tuple[int, End]] = {}
         self._work = Group(crew.tracer.tasks)
         self._batches = self._moves = 0  # under way: from the census, and from class to class
@@ -80,13 +90,23 @@ class Origin:
         affordable = crew.tracer.allowance(destination).probes // TREE_PROBES
         affordable //= len(crew.tracer.graph.vantages)
         destination.spare_trees = USUAL_CLASSES + math.isqrt(len(prefixes)) + affordable
+        unplaced = (prefix for prefix in prefixes if prefix not in crew.placed)
+        classes = crew.census.last.classes(unplaced) if crew.census.last else []
+        # The last map's classes: their sizes by leader, until it has an end, and their new routes.
+        self._awaited = {each[0]: len(each) for each in classes[1 : 1 + destination.spare_trees]}
+        self._recalled: dict[int, Task[Route]] = {}
+        self._first_leader = classes[0][0] if classes else None
+        self._first: Task[Route] | None = None
         self._census = self._tracer.tasks.spawn(self._count())
 
     async def sort(self) -> None:
-        """Span the first tree, as soon as the census has a few ends."""
+        """Span the first tree, as soon as the census has a fit end."""
         await self._has_ends
         if self._ends:
-            await self._span(min(sorted(self._ends), key=self._unfitness))
+            ends = sorted(self._ends)
+            self._first = self._found(min(ends, key=self._demerit), len(self.prefixes))
+            self._recall(ends)
+            await self._first
 
     async def place(self) -> None:
         """Put each prefix in a tree for its class and last hop, as the census finds it."""
@@ -99,6 +119,8 @@ class Origin:
         self._is_traced = True
         self._take_ends()
         await self._work.finish()
+        for recalled in self._recalled.values():
+            await recalled
         for route in self.routes:
             await route.own.written
         for prefix in chain(*self._waiting.values()):  # each leads a tree, and so can lead no other
@@ -133,8 +155,28 @@ class Origin:
                 self._destination.last_hops[goal] = None
                 if self._unfitness(prefix) <= 1:
                     self._fit.add(goal)
-            if len(self._ends) == constants.FIRST_ENDS:
+            if self._first:
+                self._recall([prefix])
+            elif self._can_begin():
                 self._tracer.tasks.resolve(self._has_ends, None)
+        elif prefix == self._first_leader:
+            self._first_leader = None
+
+    def _can_begin(self) -> bool:
+        if (leader := self._first_leader) is not None and leader not in self._ends:
+            return False
+        is_fit = leader is not None and self._unfitness(leader) <= 1
+        return is_fit or len(self._ends) >= constants.FIRST_ENDS
+
+    def _recall(self, ended: list[int]) -> None:
+        for prefix in ended:
+            size, is_free = self._awaited.pop(prefix, 0), prefix not in self._destination.leaders
+            if size and is_free and (size == 1 or self._ends[prefix].ending is not Ending.LOOP):
+                route = self._recalled[self._last_class(prefix)] = self._found(prefix, size)
+                self._founded.append((None, route))
+
+    def _last_class(self, prefix: int) -> int:
+        return last.base(prefix) if (last := self._crew.census.last) else NONE
 
     def _goal(self, prefix: int) -> Interface | None:
         address = self._ends[prefix].last_hop
@@ -145,13 +187,27 @@ class Origin:
     def _unfitness(self, prefix: int) -> int:
         return _FITNESS.index(self._ends[prefix].ending)
 
+    def _demerit(self, prefix: int) -> tuple[int, ...]:
+        """As a leader. The last one's flows and turns are known."""
+        last, unfitness = self._crew.census.last, self._unfitness(prefix)
+        return (
+            max(unfitness, 1),
+            last.standing(prefix) if last else 0,
+            prefix != self._first_leader,
+            unfitness,
+        )
+
     def _tree(self, prefix: int, base: Tree | None = None) -> Tree:
         graph, goal, end = self._tracer.graph, self._goal(prefix), self._ends[prefix]
         return Tree(
             graph, self._destination, prefix, goal, base, ending=end.ending, witness=end.vantage
         )
 
-    async def _span(self, prefix: int, difference: Difference | None = None) -> Route:
+    def _found(self, leader: int, size: int, difference: Difference | None = None) -> Task[Route]:
+        self._destination.leaders.add(leader)
+        return self._tracer.tasks.spawn(self._span(leader, size, difference))
+
+    async def _span(self, prefix: int, size: int, difference: Difference | None) -> Route:
         crew, destination, tree = self._crew, self._destination, self._tree(prefix)
         bad = crew.census.vantages.bad
         vantages = [v for v in range(len(crew.tracer.graph.vantages)) if v not in bad]
@@ -159,7 +215,6 @@ class Origin:
         spanned = self._tracer.tasks.spawn(crew.spanning.span(tree, vantages, mostly))
         await mostly
         destination.learn_networks()
-        size = len(self.prefixes) // (1 + len(self.routes))  # later classes are smaller
         route = Route(self._tracer, crew.spines, crew.table, tree, size, spanned, self._joined)
         self.routes.append(route)
         if difference:
@@ -168,12 +223,12 @@ class Origin:
 
     def _take_ends(self) -> None:
         async def admit() -> None:
-            while self._fresh:
+            while self._first and self._fresh:
                 batch = list(dict.fromkeys(self._fresh[:BATCH]))
                 del self._fresh[:BATCH]
                 for prefix in batch:
                     self._left.pop(prefix, None)
-                await self._enter(self.routes[0], batch)
+                await self._enter(self._first.value, batch)
             self._batches -= 1
 
         for _ in range(min(math.ceil(len(self._fresh) / BATCH), BATCHES_AT_ONCE - self._batches)):
@@ -211,10 +266,10 @@ class Origin:
                 route.drop(site)
 
     def _send_away(self, route: Route, at: Route | Site, strangers: dict[int, Difference]) -> None:
-        async def move(kind: tuple[Difference, frozenset[Route]], some: list[int]) -> None:
+        async def move(kind: _Kind, some: list[int]) -> None:
             await self._release(route, some)
             if kind not in self._homes:
-                self._homes[kind] = self._tracer.tasks.spawn(self._find_home(at, *kind, some))
+                self._homes[kind] = self._tracer.tasks.spawn(self._find_home(at, kind, some))
             if home := await self._homes[kind]:
                 await self._enter(home, some)
             elif isinstance(at, Site):
@@ -223,22 +278,24 @@ class Origin:
                 self._seat(route, list(self._hold(route, some)))
             self._moves -= 1
 
-        kinds: defaultdict[tuple[Difference, frozenset[Route]], list[int]] = defaultdict(list)
+        kinds: defaultdict[_Kind, list[int]] = defaultdict(list)
         only = frozenset([route])
         for prefix, difference in strangers.items():
             self._at.pop(prefix, None)
             left = self._left[prefix] = self._left[prefix] | only if prefix in self._left else only
-            kinds[difference, left].append(prefix)
+            kinds[difference, left, self._recalled.get(self._last_class(prefix))].append(prefix)
         for each in kinds.items():
             self._moves += 1
             self._work.start(move(*each))
 
-    async def _find_home(
-        self, at: Route | Site, difference: Difference, left: frozenset[Route], strangers: list[int]
-    ) -> Route | None:
+    async def _find_home(self, at: Route | Site, kind: _Kind, strangers: list[int]) -> Route | None:
         """A class that they seem to fit, or else a new one. Those that were founded for other
         strangers `at` the same tree are known to differ."""
         tasks, destination, seen = self._tracer.tasks, self._destination, 0
+        difference, left, recalled = kind
+        if recalled and await recalled not in left:
+            recalled.value.comparison.take_in(difference)
+            return recalled.value
         for _ in range(constants.TRIES):  # more may be founded meanwhile
             founded, seen = self._founded[seen:], len(self._founded)
             routes = [await route for source, route in founded if source is not at]
@@ -249,8 +306,8 @@ class Origin:
         free = [prefix for prefix in strangers if prefix not in destination.leaders]
         if not (free and destination.take_tree()):
             return None
-        destination.leaders.add(leader := min(free, key=self._unfitness))
-        route = tasks.spawn(self._span(leader, difference))
+        size = len(self.prefixes) // (2 + len(self._founded))  # later classes are smaller
+        route = self._found(min(free, key=self._demerit), size, difference)
         self._founded.append((at, route))
         return await route
 
@@ -281,7 +338,7 @@ class Origin:
             return site
         # A prefix whose end was revised may lead a tree already.
         free = [prefix for prefix in prefixes if prefix not in self._destination.leaders]
-        leader = min(free, key=self._unfitness, default=-1)
+        leader = min(free, key=self._demerit, default=-1)
         if not free or (can_wait and self._unfitness(leader) > 1):
             return None
         expected = len(prefixes) * len(self.prefixes) // len(self._ends)

@@ -15,6 +15,7 @@ from hopfleet.planner import constants
 from hopfleet.planner.census.pool import Pool
 from hopfleet.planner.census.trace import Trace
 from hopfleet.planner.census.vantages import Vantages
+from hopfleet.planner.last_map import LastMap
 from hopfleet.planner.loss import Loss
 from hopfleet.planner.probing import Flows, Footprint, Prober, Unsent
 from hopfleet.topology.ends import End
@@ -37,6 +38,7 @@ class Context:
     random: Random
     vantages: Vantages
     proofs_loss: Loss | None = None
+    last: LastMap | None = None
     identities: dict[Address, Address] = field(default_factory=dict)
     lossy_after: set[Address] = field(default_factory=set)  # silence past these has misled
     usual_start: float = constants.FIRST_GUESS
@@ -65,6 +67,9 @@ class Context:
 
     def router(self, address: Address) -> Address:
         return self.identities.get(address, address)
+
+    def last_end(self, prefix: int) -> End | None:
+        return self.last.end(prefix) if self.last else None
 
     def spares_second_opinion(self, last_hop: Address) -> bool:
         is_cheap = not self.prober.learned_rate(last_hop)

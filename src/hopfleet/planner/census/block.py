@@ -44,12 +44,11 @@ class Block:
         descents: Descents,
         prefixes: list[int],
         rank: int,
-        hint: Callable[[int], End | None],
         on_end: Callable[[int, End], None],
         on_traced: Callable[[], None],
     ) -> None:
         self._context, self._prober, self._prefixes = context, context.prober, prefixes
-        self._rank, self._hint, self._on_traced = rank, hint, on_traced
+        self._on_traced = on_traced
         self._descents, self._views = descents, Views(context, prefixes, rank)
         allowance = Allowance(self._prober, len(prefixes))
         self.precedents = Precedents(self._context, self._views)
@@ -79,9 +78,11 @@ class Block:
         self._saved.begin(prefixes)
         self._untraced.update(prefixes)
         self._context.random.shuffle(prefixes)  # so that each last hop has work from the start
+        if last := self._context.last:
+            prefixes.sort(key=last.standing)
         resumed = self._suspects.keys() | self._glimpses
         rest = [prefix for prefix in prefixes if prefix not in resumed]
-        cohorts = Cohorts(self._context, self._descents, self._views, self, rest, self._hint)
+        cohorts = Cohorts(self._context, self._descents, self._views, self, rest)
         await self._prober.tasks.gather([self._trace_all(sorted(resumed)), cohorts.run()])
         self._stops.top_up()
         self._call_witnesses()
@@ -217,7 +218,7 @@ class Block:
         self._review.open.pop(prefix, None)
         self._stops.drop(prefix)
         self._second_looks.give_up(prefix, self._followers.drop(prefix))
-        guess = (further := self._further.get(prefix)) or self._hint(prefix)
+        guess = (further := self._further.get(prefix)) or self._context.last_end(prefix)
         inquiry = Inquiry(self._context, self._views, self.precedents, prefix, guess, begun)
         inquiry.passer = further and further.vantage
         glimpse = self._glimpses.pop(prefix, None)

@@ -1,13 +1,14 @@
 """One shard's census."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from random import Random
+from typing import TypeAlias
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Findings
 from hopfleet.core.job import Job
-from hopfleet.core.tasks import Task
+from hopfleet.core.tasks import Future, Task, Work
 from hopfleet.planner import constants
 from hopfleet.planner.blocks import by_last_hop
 from hopfleet.planner.census.appeals import Appeals
@@ -21,6 +22,8 @@ from hopfleet.planner.last_map import LastMap
 from hopfleet.planner.loss import Loss
 from hopfleet.planner.probing import Flows, Prober
 from hopfleet.topology.ends import End
+
+_Listener: TypeAlias = Callable[[int, End], None]
 
 
 class Census:
@@ -38,14 +41,14 @@ class Census:
         proofs_loss: Loss | None = None,
     ) -> None:
         self.vantages = vantages or Vantages(prober, len(job.vantages), random)
-        self._context = Context(prober, job, flows, random, self.vantages, proofs_loss)
+        self.last = LastMap(previous, job) if previous else None
+        self._context = Context(prober, job, flows, random, self.vantages, proofs_loss, self.last)
         self._descents = Descents(self._context)
         self.lossy_after = self._context.lossy_after
-        self.last = LastMap(previous, job) if previous else None
-        self._hint = self.last.end if self.last else lambda _: None
         # By prefix, where a block has mixed origins: its rest, and who hears of revisions.
         self._regrouped: dict[int, Task[None]] = {}
-        self._listeners: dict[int, Callable[[int, End], None]] = {}
+        self._listeners: dict[int, _Listener] = {}
+        self._recalled: dict[int, Callable[..., Work[None]]] = {}  # runs a block of the last map
         self._inherited = Inheritance(saved)
         self.appeals = Appeals(self._context, saved, self._inherited.ends)
         self.vantages.on_reply = self.appeals.hear
@@ -72,12 +75,14 @@ class Census:
         self,
         prefixes: list[int],
         rank: int,
-        on_end: Callable[[int, End], None],
+        on_end: _Listener,
         on_traced: Callable[[], None] = lambda: None,
     ) -> None:
         """Find one block's ends. `on_end` hears of each at once, and again if it is revised.
         `on_traced` hears when only loops and revisions are left to come, and again after the loops.
         """
+        if count := self._recalled.pop(prefixes[0], None):
+            return await count(prefixes, rank, on_end, on_traced)
         if prefixes[0] not in self._regrouped:
             return await self._settle(await self._find(prefixes, rank, on_end, on_traced), prefixes)
         settlings = dict.fromkeys(map(self._regrouped.pop, prefixes))
@@ -94,12 +99,12 @@ class Census:
         self,
         prefixes: list[int],
         rank: int,
-        on_end: Callable[[int, End], None],
+        on_end: _Listener,
         on_traced: Callable[[], None] = lambda: None,
     ) -> Block:
         if _key(prefixes) in self._context.reviewed:
             self._inherited.unsure.difference_update(prefixes)
-        block = Block(self._context, self._descents, prefixes, rank, self._hint, on_end, on_traced)
+        block = Block(self._context, self._descents, prefixes, rank, on_end, on_traced)
         await block.find(self._inherited)
         return block
 
@@ -111,17 +116,22 @@ class Census:
         self, blocks: list[list[int]], at_once: int, on_origins: Callable[[list[list[int]]], None]
     ) -> None:
         """Find the ends of blocks that mix origins, and hand over a block for each origin, to be
-        `run`: when only the slowest are left, again for those, and last for any late ends."""
-        tasks, left = self._context.prober.tasks, len(blocks)
-        settlings: dict[int, Task[None]] = {}
+        `run`: the last map's at once, then when only the slowest are left, again for those, and
+        last for any late ends."""
+        tasks, settlings = self._context.prober.tasks, dict[int, Task[None]]()
+        hints = ((prefix, self._context.last_end(prefix)) for block in blocks for prefix in block)
+        known = {prefix: end.last_hop for prefix, end in hints if end and end.last_hop}
+        recalled = by_last_hop(known)
+        blocks = [rest for block in blocks if (rest := [p for p in block if p not in known])]
+        left, found = len(blocks), {block[0]: Future[None]() for block in recalled}
 
         def tell(prefix: int, end: End) -> None:
             if listener := self._listeners.get(prefix):
                 listener(prefix, end)
 
-        def hand_over() -> None:
+        def hand_over(prefixes: Iterable[int]) -> None:
             ends = self._context.ends
-            last_hops = {p: a for p in settlings if p in ends and (a := ends[p].last_hop)}
+            last_hops = {p: a for p in prefixes if p in ends and (a := ends[p].last_hop)}
             self._regrouped |= {prefix: settlings.pop(prefix) for prefix in last_hops}
             on_origins(by_last_hop(last_hops))
 
@@ -131,12 +141,36 @@ class Census:
             settling = tasks.spawn(self._settle(block, blocks[rank]))
             settlings.update(dict.fromkeys(blocks[rank], settling))
             if (left := left - 1) in (int(constants.LATE_BLOCKS * len(blocks)), 0):
-                hand_over()
+                hand_over(settlings)
 
-        await tasks.each(range(len(blocks)), count, at_once)
-        for settling in settlings.values():
+        async def recount(
+            prefixes: list[int], rank: int, on_end: _Listener, on_traced: Callable[[], None]
+        ) -> None:
+            """A prefix that now ends in another network may have another origin."""
+            size, strays = constants.NETWORK_BYTES, dict.fromkeys(prefixes)
+            networks = {known.pop(prefix)[:size] for prefix in prefixes}
+
+            def sort(prefix: int, end: End) -> None:
+                if end.last_hop and end.last_hop[:size] in networks:
+                    strays.pop(prefix, None)
+                (tell if prefix in strays else on_end)(prefix, end)
+
+            block = await self._find(prefixes, rank, sort, on_traced)
+            settling = tasks.spawn(self._settle(block, prefixes))
+            networks.clear()
+            settlings.update(dict.fromkeys(strays, settling))
+            hand_over(strays)
+            tasks.resolve(found[prefixes[0]], None)
             await settling
-        hand_over()
+
+        self._recalled |= dict.fromkeys(found, recount)
+        on_origins(recalled)
+        await tasks.each(range(len(blocks)), count, at_once)
+        for each in found.values():
+            await each
+        for settling in list(settlings.values()):
+            await settling
+        hand_over(settlings)
 
     async def redeem(self) -> None:
         """Try the bad vantages on prefixes of several blocks that others have traced. One that

@@ -6,13 +6,14 @@ that finds just what the descents showed, its verdict serves the whole *cohort*.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Hashable, Sequence
+from collections.abc import Hashable, Sequence
 from dataclasses import dataclass, field
 from typing import Protocol
 
 import numpy as np
 
 from hopfleet.core.addresses import Address
+from hopfleet.core.findings import Ending
 from hopfleet.core.tasks import Future, Turnstile
 from hopfleet.maps.arrays import NONE
 from hopfleet.planner import constants
@@ -24,7 +25,6 @@ from hopfleet.planner.census.opinions import Opinion
 from hopfleet.planner.census.rivals import Rivals
 from hopfleet.planner.census.view import Lengths, View
 from hopfleet.planner.census.views import Views
-from hopfleet.topology.ends import End
 
 SCOUTS = 4  # prefixes that find a block's path length, before the others begin
 FAR = 2  # hops past the likely start, for a first probe; most long looks would ask that one anyway
@@ -53,10 +53,7 @@ class _Cohort:
 
 
 class Cohorts:
-    """Finds a first end for each of these prefixes. A row is a place among them.
-
-    `forecast` has a prefix's end in the last map. It says only where to begin.
-    """
+    """Finds a first end for each of these prefixes. A row is a place among them."""
 
     def __init__(
         self,
@@ -65,11 +62,10 @@ class Cohorts:
         views: Views,
         block: Tracer,
         prefixes: list[int],
-        forecast: Callable[[int], End | None],
     ) -> None:
         self._context, self._prober, self._tasks = context, context.prober, context.prober.tasks
         self._descents, self._views, self._block = descents, views, block
-        self._prefixes, self._forecast = prefixes, forecast
+        self._prefixes = prefixes
         self._first = np.full(len(prefixes), NONE, np.int32)  # the cohort, by the first vantage
         self._times = np.zeros((len(prefixes), 2))  # of each vantage's last probe
         self._is_spared = np.zeros(len(prefixes), bool)  # its last hop answers no second vantage
@@ -84,8 +80,9 @@ class Cohorts:
 
     async def run(self) -> None:
         latest = self._prober.now + QUEUED_S
-        for row in range(len(self._prefixes)):
-            while row == SCOUTS and self._views.are_lost and self._prober.now < latest:
+        for row, prefix in enumerate(self._prefixes):
+            is_blind = row == SCOUTS and not self._context.last_end(prefix)
+            while is_blind and self._views.are_lost and self._prober.now < latest:
                 await self._prober.sleep(TICK_S)
             await self._window.enter(1)
             if row >= constants.FIRST_PREFIXES:
@@ -123,15 +120,18 @@ class Cohorts:
         await self._tasks.gather(check(self._cohorts[number]) for number in sparing)
 
     def _begin(self, row: int) -> None:
-        last = self._forecast(prefix := self._prefixes[row])
-        view = self._views.next((), last and last.vantage) if row >= SCOUTS else None
+        last = self._context.last_end(prefix := self._prefixes[row])
+        view = self._views.next((), last and last.vantage) if last or row >= SCOUTS else None
         if view is None:
             self._make_room()
             return self._hand_over(row, [])
-        guess = (last.last_hop, last.hop) if last and last.vantage == view.vantage else (None, 0)
-        far = min((guess[1] or view.first_hop) + FAR, constants.LONGEST_PATH)
-        if (key := (view, guess, far)) not in self._known:
-            self._known[key] = descent = Descent(view, "far", self._take_first, {far: None}, guess)
+        last = last if last and last.vantage == view.vantage else None
+        far = min((last.hop if last else view.first_hop) + FAR, constants.LONGEST_PATH)
+        if (key := (view, last, far)) not in self._known:
+            self._known[key] = descent = Descent(view, "far", self._take_first, {far: None})
+            if last:
+                descent.kind = "far" if last.ending <= Ending.REACHED else "answered"
+                descent.guess, descent.is_recalled = (last.last_hop, last.hop), True
             descent.wait_s = constants.DISCOVERY_S  # or a late refusal would be drawn many times
             descent.look, descent.pace = constants.LONG_LOOK, self._paces[view]
         self._times[row, 0] = self._descents.clock

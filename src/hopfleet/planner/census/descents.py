@@ -65,6 +65,7 @@ class Descent:
     on_done: Callable[["Descent", int, Sight | None, float], None]
     first: Mapping[int, Footprint | None]  # by hop; None for whoever has answered such probes
     guess: tuple[Address | None, int] = None, 0  # a likely last hop, and the hop to come down from
+    is_recalled: bool = False  # that guess is the last map's
     twin: Address | None = None  # that router's address for another vantage
     wait_s: float = 0.0  # for a probe that goes further than any before it
     comes_down: bool = True
@@ -263,7 +264,7 @@ class Descents:
         keys = zip(*(each.tolist() for each in columns), strict=True)
         kind = np.array([kinds.setdefault(key, len(kinds)) for key in keys])
         aims = [self._aim(self._descents[key[0]], *key[1:]) for key in kinds]
-        footprints, streams, waits = zip(*aims, strict=True)
+        footprints, streams, waits, recalls = zip(*aims, strict=True)
         width = max(1, *map(len, footprints))
         padded = np.array([each + [(NONE, 0.0)] * (width - len(each)) for each in footprints])[kind]
         table["asked"][rows] |= hops
@@ -279,17 +280,19 @@ class Descents:
             stream=np.array(streams)[kind],
             rank=table["rank"][row],
             wait_s=np.array(waits)[kind],
+            recalled=np.array(recalls)[kind],
         )
 
     def _aim(
         self, descent: Descent, why: int, hop: int
-    ) -> tuple[list[tuple[int, float]], int, float]:
-        """Such probes' footprint, stream and wait."""
+    ) -> tuple[list[tuple[int, float]], int, float, bool]:
+        """Such probes' footprint, stream and wait, and whether they rest on the last map."""
         asker, id_of, odds = descent.view.asker, self._prober.addresses.id, descent.odds(why, hop)
         footprint = [(id_of(a) if a else NONE, chance) for a, chance in descent.footprint(why, hop)]
         long_s = constants.DISCOVERY_S * (descent.look > 1)  # for slow routers
         wait_s = (descent.wait_s, 0.0, descent.wait_s, long_s)[why]
-        return footprint, asker.stream(odds), max(wait_s, asker.least_wait_s)
+        is_recalled = descent.is_recalled and why in (_FIRST, _DOWN)
+        return footprint, asker.stream(odds), max(wait_s, asker.least_wait_s), is_recalled
 
     def _end(self, rows: Array) -> None:
         it = self._rows[rows]
