@@ -72,13 +72,18 @@ class Inquiry:
                     each.trace.refusal for each in self.opinions
                 )
                 ways_in = WaysIn(self._context, self._views, lambda v, n: self._trace(v, None, n))
-                return await ways_in.clearest(verdict)
+                return await ways_in.clearest(verdict, self.opinions)
         return End(self._failure, None, 0, self._tried[0] if self._tried else 0)
 
     async def _judge(self, first: Opinion, verdict: Opinion | None) -> None:
         """Put on its router's record what other vantages have said of the first opinion."""
         record, is_usual = first.record, self._jury.is_usual
         if first.trace.turn:  # which says nothing of the prefixes that do not loop
+            is_tied = verdict and verdict.trace.turn and verdict.network == first.network
+            is_sound = verdict and is_usual(first, verdict) and first.trace.way_back.is_sure
+            if verdict is first or (is_tied and is_sound and not await self._views.is_blind(first)):
+                near = (each for each in self.opinions if each.network == first.network)
+                record.looped.update(*(each.trace.looped for each in near))
             return
         record.counterparts |= {it.address for it in self.opinions[1:] if is_usual(first, it)}
         if not verdict:
@@ -119,11 +124,9 @@ class Inquiry:
 
     async def _confirm(self, first: Opinion) -> Opinion | None:
         jury, disputes, end = self._jury, self._precedents.disputes, first.end
-        if end.ending is Ending.LOOP and first.record.ends and first.record.is_undisputed:
-            is_stop = first.address in self._views.stops
-            if not is_stop and self._context.spares_second_opinion(first.address):
-                return first
-        elif end.ending is Ending.DARK:
+        if end.ending is Ending.LOOP and await self._loops_alike(first):
+            return first
+        if end.ending is Ending.DARK:
             row = self._prefix, end.ending, end.vantage, end.hop, end.last_hop
             self._context.prober.note("glimpses", *row)
         if not (second := await self._hear(first)):
@@ -150,6 +153,24 @@ class Inquiry:
                 return finished
             return await self._argue(first, finished)
         return await self._argue(first, second)
+
+    async def _loops_alike(self, first: Opinion) -> bool:
+        """Whether a second vantage goes round in a loop that has been read, which takes a probe or
+        two. If not, it is heard in full."""
+        views, tried, known = self._views, self._tried, first.trace.looped | first.record.looped
+        wanted = self._precedents.rivals.get(first.address)
+        is_doubtful = first.is_odd or first.address in views.stops or first.record.is_refuted
+        if is_doubtful or self._begun or not (view := views.next(tried, wanted)):
+            return False
+        trace, other = view.asker.new_trace(self._prefix), self._likely_end(view, first)
+        far = (other.hop if other else max(view.first_hop, first.end.hop)) + constants.LONG_LOOK
+        footprint = [(each, 1 / len(known)) for each in sorted(known)[: constants.MOST_FORESEEN]]
+        with suppress(Unsent, Unheard):
+            for hop in range(far, min(far + 2, constants.LONGEST_PATH)):
+                await view.asker.ask_of(trace, [(hop, footprint)], "round")
+                if trace.routers.get(hop) in known:
+                    return True
+        return False
 
     async def _argue(self, first: Opinion, second: Opinion | None) -> Opinion | None:
         """Only an opinion that would win needs a long look, or all do if none would."""

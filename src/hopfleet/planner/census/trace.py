@@ -75,6 +75,12 @@ class Trace(trace.Trace):
         self.asked_at, self.sweeps = time, int(bool(hops))
         self.long_looks += len(hops) >= LONG_LOOK
 
+    @property
+    def looped(self) -> set[Address]:
+        """The addresses that name a router of its loop, if it has one."""
+        later = (a for hop, a in self.routers.items() if self.turn and hop >= self.turn[0])
+        return set(filter(self.names_router, later))
+
     def has_lost_refusal(self) -> bool:
         """Whether a probe that went as far as the refusal, and waited for it, drew nothing."""
         if self.refusal is None:

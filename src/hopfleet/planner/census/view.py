@@ -12,6 +12,7 @@ from functools import partial
 from itertools import pairwise
 
 from hopfleet.core.addresses import Address
+from hopfleet.core.findings import Ending
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Turnstile
 from hopfleet.planner import constants
@@ -375,7 +376,7 @@ class View:
         """Whether what has been learned since calls for another probe past this end. A tight
         router may lie behind any other at its hop, so `widely` doubts them all."""
         if self.is_shunned or not self.silent_hops(trace):
-            return self.is_shunned
+            return self._hands_on(trace)
         since = self._rested_at.get(self.end_of(trace).hop, -math.inf)
         if widely and trace.asked_at < since:
             return True
@@ -390,6 +391,10 @@ class View:
         if self.lacks_long_look(trace) or (may_lead_on and trace.asked_at < self.quiet_since):
             return True
         return trace.sweeps < self._quiet_sweeps(trace) or bool(self._wanted(trace, 1, 1))
+
+    def _hands_on(self, trace: Trace) -> bool:
+        """To another vantage. A loop that rests on no silence has had its other ways in."""
+        return self.is_shunned and bool(not trace.turn or self.silent_hops(trace))
 
     def _quiet_sweeps(self, trace: Trace) -> int:
         """That make an end dark. Until the review, probes that wait for no late refusal may have
@@ -425,7 +430,7 @@ class View:
     async def ask_again(self, trace: Trace, *, is_late: bool) -> bool:
         """Whether the end still holds. If not, the trace goes on, or is void if it loops.
         It `is_late` if an outage could have passed since the end was found."""
-        if self.is_shunned:
+        if self._hands_on(trace):
             raise Shunned
         top, record, hops = trace.top, self._record_at_top(trace), self.silent_hops(trace)
         trace.asked_at = began = self._prober.now
@@ -475,14 +480,14 @@ class View:
 
     async def find_change(self, prefix: int, repeat: Repeat) -> Result | None:
         """None if the probe draws the answer that it once did."""
-        trace, results, router = (
-            self.asker.new_trace(prefix),
-            [],
-            self._context.router,
-        )
+        trace, results, router = self.asker.new_trace(prefix), list[Result](), self._context.router
         trace.flow.number, hop, responder = repeat.answer
         wait_s = REFUSAL_S if repeat.is_refusal else constants.LATE_REPLY_S
-        for tries in range(constants.MOST_TRIES if self.is_random else constants.FEW_TRIES):
+        for tries in range(constants.MOST_TRIES):
+            # Behind a per-packet balancer, a loop's routers take turns at each hop.
+            goes_round = repeat.ending is Ending.LOOP and any(map(repeat.is_like, results))
+            if tries >= constants.FEW_TRIES and not (self.is_random or goes_round):
+                break
             [result] = await self.asker.ask_of(trace, [(hop, [(responder, 1.0)])], "repeat", wait_s)
             results.append(result)
             if not (result.responder and repeat.is_like(result)):
