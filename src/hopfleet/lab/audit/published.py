@@ -80,7 +80,7 @@ class Published:
 
     def routers(self) -> Table:
         found = [self.router(address) for (address,) in self.rows("SELECT address FROM interfaces")]
-        return np.unique([router for router in found if router >= 0])
+        return np.unique(np.array([router for router in found if router >= 0], int))
 
     def describe(self, interface: int) -> str:
         return f"{text(self.network.address(interface))} (router {self.network.owners[interface]})"
