@@ -129,9 +129,14 @@ class Loops:
 
         Silent routers and lost replies can make a period seem a multiple of the true one, so it
         is taken from a stretch in which every hop was asked."""
-        routers = trace.routers
+        routers, period = trace.routers, trace.period() or 2
+        # Addresses that take turns may have looked steady for a while.
+        turned = (
+            h for h, a in routers.items() if routers.get(h + period) == a and trace.names_router(a)
+        )
+        start = min(start, min(turned, default=start))
         stretch = range(start, min(start + constants.MOST_TRIES, constants.LONGEST_PATH))
-        await self._ask_once(trace, stretch, start, trace.period() or 2)
+        await self._ask_once(trace, stretch, start, period)
         for hop in stretch:  # what a router has dropped is asked at its own pace
             await self._router(trace, hop, routers.get(hop - 2))
         seen = sorted((address, hop) for hop, address in routers.items() if hop >= start)
