@@ -32,6 +32,14 @@ def test_a_rewritten_label_hides_no_first_turn(edge, hop, width):
     assert ends(in_bundles(drawing, width), 0) == {(Ending.LOOP, hop)}
 
 
+def test_nor_does_a_reply_that_is_lost_in_that_turn():
+    drawing = Drawing(loss=0.05).sites("core mid# agg# edge#", 40, 1, [Fate.LOOP])
+    drawing.set("agg#", echoes=True).set("edge#", quirks=Quirk.ZEROES_LABEL)
+    network = in_bundles(drawing, 4).network()
+    for seed in range(3):
+        assert traced(Count(network, seed=seed)) == {6}
+
+
 def test_a_first_turn_through_another_router():
     drawing = lone_loops("core mid# agg# edge#").set("mid# agg#", echoes=True)
     for site in range(40):

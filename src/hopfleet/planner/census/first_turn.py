@@ -29,8 +29,9 @@ async def earlier_flow(asker: Asker, loop: Trace, turn: range) -> int | None:
     if any(seen <= first_turns.get(each, set()) for each in _members(loop, seen)):
         return None
     back = range(max(before[0] - constants.HOPS_AT_ONCE, 1), turn[0])
-    unasked = [hop for hop in back if hop not in loop.routers and hop not in loop.misses]
-    await asker.ask_of(loop, [(hop, []) for hop in unasked], "back")
+    for tries in range(constants.FEW_TRIES):  # one lost reply could hide the only sign
+        due = [hop for hop in back if hop not in loop.routers and loop.misses.get(hop, 0) <= tries]
+        await asker.ask_of(loop, [(hop, []) for hop in due], "back")
     if not _may_have_turned(loop, back, turn):
         return None
 
