@@ -47,9 +47,16 @@ def test_a_vantages_outage_is_not_even_a_provisional_end(tmp_path, at_s):
     assert end == "reached at edge" or "hears no replies" in end
 
 
-def test_looking_ahead_spares_a_router_that_refuses_late(tmp_path):
-    fates = [Fate.DARK, Fate.LATE_UNREACHABLE]
-    drawing = Drawing(12, "gw# core").sites("core pop", targets=2, fates=fates)
+def test_a_distant_dark_prefix_is_answered_as_soon(tmp_path):
+    drawing = Drawing().sites("core a b c d e f g h i j k edge", targets=1, fates=[Fate.DARK])
+    end, took_s = traced(drawing.set("a b c d e f g h i j k edge", late_s=0.3), tmp_path)
+    assert end == "dark at edge, provisional" and took_s < 6
+
+
+@pytest.mark.parametrize("fate", [Fate.LATE_UNREACHABLE, Fate.NO_ROUTE])
+def test_looking_ahead_spares_a_router_that_refuses(tmp_path, fate):
+    drawing = Drawing(12, "gw# core").sites("core a pop", targets=2, fates=[Fate.DARK, fate])
+    drawing.set("a pop", late_s=0.25)
     network = drawing.set("core gw#", inventory=True).set("pop", inventory=True, rate=20).network()
     batches = [[(n % 12, network.target(prefix, n + 1)) for n in range(36)] for prefix in (0, 1)]
     run, traces = trace_live(network, *batches, out=tmp_path, look=LOOK)

@@ -111,16 +111,18 @@ def beside_map(
 def _path_changes(trace: answers.LiveTrace, route: DetailedRoute) -> list[Kind]:
     """Also marks the hops that are off the mapped path.
 
-    A map lacks some branches. So known routers that lead back to the path in step are only that.
+    A map lacks some branches. So known routers that lead back, within a hop, are only that.
     """
     expired = [hop for hop in trace.hops if hop.outcome == "time_exceeded"]
+    if route.ending == trace.ending == "loop":  # a map has one turn, and not the way back into it
+        expired = [hop for hop in expired if hop.hop <= trace.loop[0]]
     unknown = {each.hop for each in route.hops if each.evidence == "unknown"}
     for hop in expired:
         hop.unmapped = hop.hop not in unknown and not any(_is_at(hop, at) for at in route.hops)
     if not (strangers := [hop for hop in expired if hop.unmapped]):
         return []
-    later = [hop for hop in expired if strangers[-1].hop < hop.hop <= len(route.hops)]
-    rejoins = later and _is_at(later[0], route.hops[later[0].hop - 1])
+    back = next((hop for hop in expired if hop.hop > strangers[-1].hop), None)
+    rejoins = back and any(_is_at(back, at) for at in route.hops if abs(at.hop - back.hop) <= 1)
     ases = {each.router_asn for at in route.hops for each in at.interfaces}
     is_nearby = all(hop.router and hop.asn in ases for hop in strangers)
     return ["branch" if rejoins and is_nearby else "path"]

@@ -103,10 +103,10 @@ async def _walk(turns: LiveTurns, flow: Flow, until: float, look: int) -> list[R
         goes_on = all(each.outcome is Outcome.TIME_EXCEEDED for each in answers)
         # Only a silence is looked past: a probe that is merely queued may be the last router's.
         is_due = len(asked) == last or (last + 1 in retried and now > asked_at + PATIENCE_S)
-        if look and goes_on and answers and _are_quiet(asked[last:], now - PATIENCE_S):
+        if look and goes_on and answers:
             if len(asked) < last + look:
-                is_due = True
-            elif last not in witnesses:
+                is_due |= _are_quiet(asked[last:], now)
+            elif last not in witnesses and _are_quiet(asked[last:], now - PATIENCE_S):
                 witnesses[last] = _ask_again(turns, flow, answers[0])
         witness = witnesses.get(last)
         hears = goes_on and witness and witness.done and _sent(witness.value).responder
