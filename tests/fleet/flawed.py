@@ -8,17 +8,20 @@ import time
 from functools import partial
 from pathlib import Path
 
+import msgspec
 from msgspec.structs import replace
 
+from hopfleet.agent import routes
 from hopfleet.cli import main
 from hopfleet.control.embedded import EmbeddedStore
-from hopfleet.coordinator import chores, leader, loading, machines
+from hopfleet.coordinator import chores, leader, loading, machines, outpost, replica, state
 from hopfleet.coordinator.processes import kill
 from hopfleet.coordinator.state import STATE_KEY
-from hopfleet.net import TlsNetwork
+from hopfleet.net import TlsNetwork, wire
 from hopfleet.shard.keeper import Keeper
 
 SLOW_START_S = 10
+LATER = "99.0"
 TRIGGER = Path("trigger")  # some of them strike only while it is there
 
 
@@ -142,6 +145,26 @@ def keepers_are_slow_to_start():
         start(*arguments)
 
     Keeper.__init__ = slowly
+
+
+def is_a_later_release():
+    """Every message that it sends, and the fleet's record, have a field that is new."""
+
+    def grown(value):
+        if isinstance(value, msgspec.Struct):
+            given = msgspec.structs.asdict(value).items()
+            fields = {name: grown(each) for name, each in given if each is not msgspec.UNSET}
+            fields["later"] = ["a field", 1]
+            return [*fields.values()] if value.__struct_config__.array_like else fields
+        if isinstance(value, dict):
+            return {key: grown(each) for key, each in value.items()}
+        return [*map(grown, value)] if isinstance(value, list | tuple | set | frozenset) else value
+
+    send, record = wire._encode_into, state.encode_state
+    wire._encode_into = lambda message, *rest: send(grown(message), *rest)
+    state.encode_state = lambda value: record(grown(value))
+    for module in outpost, replica, routes:
+        module.RELEASE = LATER
 
 
 def never_feels_slow():

@@ -47,7 +47,7 @@ class Deployment:
             for file in "fleet.toml", "targets.csv", "vantages.csv", "blocklist.txt":
                 shutil.copy(site.directory / file, site.directory / name)
         self.replicas = {name: self.start_replica(name) for name in names}
-        self._agents = []
+        self.agents = []
         self.restart_agents()
         self.client = Client(list(self.apis.values()), site.directory / "credentials")
 
@@ -73,12 +73,13 @@ class Deployment:
         listing = json.loads((self.site.directory / "data" / f"{name}.processes.json").read_text())
         return {each["name"]: each["pid"] for each in listing}
 
-    def restart_agents(self, *options):
-        for agent in self._agents:
+    def restart_agents(self, *options, program=HOPFLEET):
+        for agent in self.agents:
             agent.kill()
             agent.wait()
-        self._agents = [
-            self.site.start("agent", CONFIG, f"--name=v00{n}", *options) for n in range(3)
+        self.agents = [
+            self.site.start("agent", CONFIG, f"--name=v00{n}", *options, program=program)
+            for n in range(3)
         ]
 
     def stop(self, names=None):
@@ -95,7 +96,7 @@ class Deployment:
 
     def until_agents_have_read_the_files(self):
         """Each then starts again, with what it has read on its command line."""
-        for agent in (psutil.Process(each.pid) for each in self._agents):
+        for agent in (psutil.Process(each.pid) for each in self.agents):
             self.site.eventually(lambda agent=agent: "--address=" in " ".join(agent.cmdline()))
 
     def round(self, *arguments, status=0):

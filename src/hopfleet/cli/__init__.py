@@ -20,6 +20,7 @@ from hopfleet.cli import (
     serve,
     simulate,
     trace,
+    upkeep,
 )
 from hopfleet.core.errors import InputError, complaint
 from hopfleet.core.release import RELEASE
@@ -73,6 +74,7 @@ for family in (
     trace,
     credentials,
     access,
+    upkeep,
     maps,
     serve,
     simulate,

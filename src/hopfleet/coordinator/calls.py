@@ -52,6 +52,7 @@ class Briefing(msgspec.Struct):
     replica: str
     directory: Directory | None  # for the worker's relay, if this replica knows it
     pool: int | None = None  # of its `Machine`
+    replicas: list[str] = []  # their addresses; the worker's file may lack the last ones
 
 
 class WorkerReport(msgspec.Struct, kw_only=True):

@@ -38,7 +38,7 @@ _FIRST_WORKER_PORT = 4
 
 _DEFAULTS = Settings()
 API_SUFFIX = ".api"  # after its replica's name
-_STORE = "store"  # in a replica's directory
+STORE = "store"  # in a replica's directory
 
 
 class JobFiles(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -161,7 +161,7 @@ class Config(msgspec.Struct, frozen=True, kw_only=True):
         return Store(self.network(), self.addresses, self.store_dir(name), beside)
 
     def store_dir(self, name: str) -> Path:
-        return self.data / f"{name}.cache" if self.worker else self.data / name / _STORE
+        return self.data / f"{name}.cache" if self.worker else self.data / name / STORE
 
     @property
     def schedule(self) -> Schedule:
@@ -183,7 +183,7 @@ def kept_events(data: Path) -> EventLog:
 
 
 def _stores(data: Path) -> list[Path]:
-    if not (stores := sorted(data.glob(f"*/{_STORE}"))):
+    if not (stores := sorted(data.glob(f"*/{STORE}"))):
         raise InputError(f"{data} is not a fleet's state directory")
     return stores
 

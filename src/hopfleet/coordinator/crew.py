@@ -184,7 +184,12 @@ class Crew:
                     directory = self._find()
                 if directory != told or self._clock() >= due_at:
                     told, due_at = directory, self._clock() + CALL_S
-                    word = calls.Briefing(self._view.replica, directory, self._machine.pool)
+                    word = calls.Briefing(
+                        self._view.replica,
+                        directory,
+                        self._machine.pool,
+                        self._view.config.addresses,
+                    )
                     try:
                         worker.report = await worker.client.call(calls.BRIEF, word, ANSWER_S)
                         worker.answered_at = self._clock()

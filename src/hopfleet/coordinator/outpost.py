@@ -69,7 +69,15 @@ class _Outpost:
             watches = self._children.watch(), self._speedometer.run(), self._keep_checking()
             chores = self._relay.run(), self._keep_sweeping(), self._keep_telling(tell)
             barring = bar_revoked(server, self._config.store(self._me.name))
-            await together([*map(self._keep_calling, self._replicas), *watches, *chores, barring])
+            await together([self._call_all(), *watches, *chores, barring])
+
+    async def _call_all(self) -> NoReturn:
+        async with asyncio.TaskGroup() as tasks:
+            callers: list[asyncio.Task[NoReturn]] = []
+            while True:
+                new = self._replicas[len(callers) :]
+                callers += [tasks.create_task(self._keep_calling(each)) for each in new]
+                await asyncio.sleep(CALL_S)
 
     async def _keep_calling(self, replica: Client) -> NoReturn:
         joining = calls.Joining(self._me.name, self._me.address)
@@ -88,6 +96,8 @@ class _Outpost:
         if briefing.directory and is_heeded:
             self._briefing, self._briefed_at = briefing, self._clock()
         self._speedometer.heeds_waits &= briefing.pool != self._machine.pool
+        new = briefing.replicas[len(self._replicas) :]
+        self._replicas += [Client(self._network, address) for address in new]
         return calls.WorkerReport(
             name=self._me.name,
             address=self._me.address,

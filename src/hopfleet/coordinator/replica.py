@@ -22,6 +22,7 @@ from hopfleet.coordinator.crew import Crew
 from hopfleet.coordinator.detours import Junction
 from hopfleet.coordinator.events import EventWriter, mount_events
 from hopfleet.coordinator.fitness import ANSWER_S, FAR_S, Fitness
+from hopfleet.coordinator.growth import until_all_are_up
 from hopfleet.coordinator.leader import Leader
 from hopfleet.coordinator.processes import ForkServer, Process
 from hopfleet.coordinator.proxy import mount_proxy
@@ -64,6 +65,7 @@ class Note(msgspec.Struct):
     bad_input: str | None
     failing: str | None  # why one of its children keeps failing
     map_version: int = 0  # of the one in `map_dir`
+    has_grown: bool = False  # its stored list of replicas: all its processes must start again
 
 
 async def run_replica(
@@ -88,7 +90,7 @@ class _Replica:
         self._leader: Leader | None = None
         self._events: EventWriter | None = None
         self._map_dir: str | None = None
-        self._map_version = 0
+        self._map_version, self._has_grown = 0, False
         self._looking: asyncio.Future[Copy] | None = None
         self._looker = ThreadPoolExecutor(1)  # a disk that hangs takes up the shared threads
         self._roster = Roster(config, name, self._view.network, Basis.ADMITTED)
@@ -150,7 +152,17 @@ class _Replica:
     async def _keep_roster(self) -> None:
         if self._config.source:  # `hopfleet map` has one list for all, and checks it itself
             storing = asyncio.to_thread(store_list, self._config, self._name)
-            await together([storing, self._roster.run()])
+            await together([self._grow(), storing, self._roster.run()])
+
+    async def _grow(self) -> None:
+        config, roster = self._config, self._roster
+        replicas = await roster.newcomers(self._store.count_with)
+        before = config.replicas[: config.replicas.index(self._me)]
+        await until_all_are_up(self._view, replicas, partial(roster.have_started, before, replicas))
+        log.info("restarting, to count with the new replicas")
+        longer = msgspec.structs.replace(config, replicas=replicas)
+        await asyncio.to_thread(store_list, longer, self._name)
+        self._has_grown = True
 
     def _directory(self) -> Directory | None:
         if self._fitness.is_too_far:
@@ -351,6 +363,7 @@ class _Replica:
             note = Note(
                 self._name, children.listing(), self._map_dir, problem, failing, self._map_version
             )
+            note.has_grown = self._has_grown
             if note != told or time.monotonic() >= repeat_at:
                 tell(note)
                 told, repeat_at = note, time.monotonic() + REPEAT_S

@@ -8,7 +8,9 @@ with the copy on its disk, else with a replica that has one, else with the other
 import asyncio
 import logging
 import secrets
+import shutil
 import zlib
+from collections.abc import Callable, Sequence
 from contextlib import closing, suppress
 from enum import IntEnum
 from pathlib import Path
@@ -17,10 +19,12 @@ from typing import NoReturn
 import msgspec
 from msgspec.structs import replace
 
-from hopfleet.coordinator.config import API_SUFFIX, Config
+from hopfleet.coordinator import growth
+from hopfleet.coordinator.config import API_SUFFIX, Config, Replica
 from hopfleet.core import durable
-from hopfleet.core.errors import InputError
-from hopfleet.net import Client, Method, Network, Peer, RpcError, Server
+from hopfleet.core.errors import HopfleetError, InputError
+from hopfleet.net import Client, Method, Network, Peer, Refused, Role, RpcError, Server
+from hopfleet.store.backups import copy_store
 from hopfleet.store.transfer import together
 
 GREET_S, EAGER_S = 0.5, 0.1  # between calls to one replica: once admitted, and before
@@ -47,9 +51,16 @@ class Greeting(msgspec.Struct, frozen=True):
     basis: Basis
     run: int  # random, to tell two processes of one name apart
     twin: str | None = None  # in an answer: where another runs under the caller's name
+    # See `growth`. The first two list the fleet's own replicas too.
+    invited: tuple[str, ...] = ()
+    accepted: tuple[Replica, ...] = ()
+    has_copy: bool = False
 
 
 GREET = Method("replica.greet", Greeting, Greeting)
+INVITE = Method(
+    "replica.invite", tuple[Replica, ...], str, callers={Role.OPERATOR}
+)  # what it awaits
 
 
 class Roster:
@@ -59,9 +70,11 @@ class Roster:
         self._config, self._network = config, network
         self._own = Greeting(name, config.names, basis, secrets.randbits(63))
         self._heard: dict[str, Greeting] = {}
+        self._invited: tuple[Replica, ...] = ()
 
     def mount(self, server: Server) -> None:
         server.handle(GREET, self._answer)
+        server.handle(INVITE, self._invite)
 
     async def run(self) -> None:
         """Keep calling the others: one that has lost its disk may not know whom to ask."""
@@ -73,6 +86,8 @@ class Roster:
         began = clock()
         complain_at = began + QUIET_WAIT_S
         while not (self._is_agreed() and (own.replicas[1:] or clock() > began + HEARING_S)):
+            if not self._own.has_copy and (hosts := self._inviting()):
+                await self._copy_store(len(hosts[0].replicas))
             if clock() > complain_at:
                 complain_at += COMPLAIN_S
                 awaited = set(own.replicas) - {each.name for each in self._alike()}
@@ -82,6 +97,71 @@ class Roster:
                     ", ".join(sorted(awaited)),
                 )
             await asyncio.sleep(EAGER_S)
+        if (copy := self._copy_dir).exists():
+            with suppress(OSError):  # then it has a store already
+                copy.rename(self._config.store_dir(own.name))
+            shutil.rmtree(copy, ignore_errors=True)
+
+    async def newcomers(self, count_with: Callable[[list[str]], None]) -> tuple[Replica, ...]:
+        """Accept some, once they are invited and ready. When they have started, return the list."""
+        config, name = self._config, self._own.name
+        wanted = growth.accepted(config, name)
+        while growth.objection(config, wanted):
+            await asyncio.sleep(EAGER_S)
+            if not growth.objection(config, due := self._due()):
+                with suppress(OSError):
+                    await asyncio.to_thread(growth.store_newcomers, config, name, due)
+                    wanted = due
+        count_with([each.address for each in wanted])
+        self._own = replace(self._own, accepted=wanted)
+        while not self.have_started(wanted[len(config.replicas) :], wanted):
+            await asyncio.sleep(EAGER_S)
+        return wanted
+
+    def have_started(self, some: Sequence[Replica], replicas: Sequence[Replica]) -> bool:
+        heard = (self._heard.get(each.name) for each in some)
+        return all(
+            g and g.basis is Basis.ADMITTED and g.replicas == _names(replicas) for g in heard
+        )
+
+    def _due(self) -> tuple[Replica, ...]:
+        """Only the first replica decides, so that two invitations cannot both be accepted."""
+        if self._own.name != (first := self._own.replicas[0]):
+            return self._heard[first].accepted if first in self._heard else ()
+        names = _names(self._invited)
+        heard = (self._heard.get(name) for name in names[len(self._own.replicas) :])
+        return self._invited if all(g and g.has_copy and g.replicas == names for g in heard) else ()
+
+    def _invite(self, wanted: tuple[Replica, ...], _: Peer) -> str:
+        own, names = self._own, _names(wanted)
+        if names == own.replicas:
+            return "" if own.basis is Basis.ADMITTED else f"Waiting for {own.name} to be let in."
+        if objection := growth.objection(self._config, wanted):
+            raise Refused(objection)
+        new = " and ".join(_names(own.accepted or wanted)[len(own.replicas) :])
+        if own.accepted and _names(own.accepted) != names:
+            raise Refused(f"{new} are being added already")
+        self._invited, self._own = wanted, replace(own, invited=names)
+        if own.accepted:
+            return f"{new} are accepted. Next to restart, once all are up, is {own.name}."
+        return f"Start {new} now, with this file. They will first copy the fleet's data."
+
+    def _inviting(self) -> list[Greeting]:
+        heard, own = self._heard.values(), self._own.replicas
+        return [each for each in heard if own in (each.invited, _names(each.accepted))]
+
+    @property
+    def _copy_dir(self) -> Path:
+        """Not yet its store, or two newcomers could pass for a majority that was restored."""
+        return self._config.store_dir(self._own.name).with_suffix(".copy")
+
+    async def _copy_store(self, hosts: int) -> None:
+        try:
+            await copy_store(self._network, self._config.addresses[:hosts], self._copy_dir)
+        except HopfleetError as error:
+            log.warning("%s cannot copy the fleet's data: %s", self._own.name, error)
+        else:
+            self._own = replace(self._own, has_copy=True)
 
     def _alike(self) -> list[Greeting]:
         heard = self._heard | {self._own.name: self._own}
@@ -93,6 +173,9 @@ class Roster:
             raise InputError(f"replica {self._own.name} is running already, at {twin}")
         if Basis.ADMITTED in bases:
             return True
+        if hosts := self._inviting():
+            accepting = {each.name for each in hosts if _names(each.accepted) == self._own.replicas}
+            return accepting >= set(hosts[0].replicas)
         for other in self._heard.values():
             if other.basis is Basis.ADMITTED and other.replicas != self._own.replicas:
                 raise _refusal(self._config, other.replicas, f"replica {other.name}")
@@ -109,7 +192,9 @@ class Roster:
         return self._own
 
     def _hear(self, other: Greeting) -> None:
-        if other.replicas != self._own.replicas and other != self._heard.get(other.name):
+        is_growing = any(each.invited or each.accepted for each in (other, self._own))
+        is_odd = other.replicas != self._own.replicas and not is_growing
+        if is_odd and other != self._heard.get(other.name):
             log.warning("%s lists other replicas: %s", other.name, ", ".join(other.replicas))
         self._heard[other.name] = other
 
@@ -137,6 +222,19 @@ async def admit(config: Config, name: str, network: Network) -> None:
             calling.cancel()
 
 
+def _names(replicas: Sequence[Replica]) -> tuple[str, ...]:
+    return tuple(each.name for each in replicas)
+
+
+def as_stored(config: Config, name: str) -> Config:
+    """With as many replicas as its stored list, if the file is from before or after a growth."""
+    known, stored = growth.accepted(config, name), _read_list(config.data / name / _FILE)
+    if stored and _names(known)[: len(config.names)] == config.names:
+        replicas = config.replicas + known[len(config.replicas) :]
+        return replace(config, replicas=replicas[: len(stored)])
+    return config
+
+
 def store_list(config: Config, name: str) -> None:
     """On a disk that takes no writes, the others are asked again at the next start."""
     path, text = config.data / name / _FILE, " ".join(config.names).encode()
@@ -159,13 +257,14 @@ def _check_disk(config: Config, name: str) -> Basis:
     """All of `data` is one fleet's, or a renamed replica would pass for a new one."""
     lists = {path: _read_list(path) for path in sorted(config.data.glob(f"*/{_FILE}"))}
     for path, names in lists.items():
-        if names and names != config.names:
+        is_excused = path.parent.name != name and growth.is_one_step(names or (), config.names)
+        if names and names != config.names and not is_excused:
             raise _refusal(config, names, str(path))
     if lists.get(config.data / name / _FILE):
         return Basis.ADMITTED
-    own = config.store_dir(name)
+    own, known = config.store_dir(name), config.names + _names(growth.accepted(config, name))
     for store in sorted(config.data.glob(f"*/{own.name}")):
-        if (owner := store.parent.name.removesuffix(API_SUFFIX)) not in config.names:
+        if (owner := store.parent.name.removesuffix(API_SUFFIX)) not in known:
             raise InputError(
                 f"{config.source} lists no replica {owner}, whose data is in {store.parent}; "
                 "mend the file, or move that away"
@@ -177,5 +276,5 @@ def _refusal(config: Config, names: tuple[str, ...], witness: str) -> InputError
     return InputError(
         f"{config.source} lists the replicas {', '.join(config.names)}, but the fleet's are "
         f"{', '.join(names)}, says {witness}. Their names and order are fixed: mend the file, "
-        "or restore a backup on all the new replicas"
+        "add two with `hopfleet grow`, or restore a backup on all the new replicas"
     )

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from hopfleet.control.daemon import check_etcd
 from hopfleet.coordinator.config import NAME_PATTERN, Config, Worker
 from hopfleet.coordinator.logs import log_to_stderr
-from hopfleet.coordinator.roster import admit
+from hopfleet.coordinator.roster import admit, as_stored
 from hopfleet.core.errors import InputError
 from hopfleet.fleet.services import replica_services, worker_service
 from hopfleet.fleet.supervisor import Supervisor, exclusive
@@ -31,11 +31,14 @@ def run_coordinator(config: Config, name: str) -> NoReturn:
     config.data.mkdir(parents=True, exist_ok=True)
     with exclusive(config.data / f"{name}.lock"):
         check_free(replica.address, "cannot listen on")
-        asyncio.run(admit(config, name, network))
-        with Supervisor(config.data / f"{name}.processes.json") as supervisor:
-            supervisor.add(replica_services(config, replica, supervisor.tell))
-            while True:
-                supervisor.step()
+        while True:
+            running = as_stored(config, name)
+            asyncio.run(admit(running, name, network))
+            with Supervisor(config.data / f"{name}.processes.json") as supervisor:
+                supervisor.add(replica_services(running, replica, supervisor.tell))
+                while not any(note.has_grown for note in supervisor.step()):
+                    pass
+            supervisor.heed_signals()
 
 
 def run_worker(

@@ -125,8 +125,7 @@ class Supervisor:
 
     def step(self) -> list[Note]:
         """Start what is due and wait a moment. Return the notes that came in."""
-        if self._signals:
-            raise SystemExit(128 + self._signals[0])
+        self.heed_signals()
         self._reap()
         self._start()
         notes: list[Note] = []
@@ -135,6 +134,10 @@ class Supervisor:
         self._notes.update((note.replica, note) for note in notes)
         self._list()
         return notes
+
+    def heed_signals(self) -> None:
+        if self._signals:
+            raise SystemExit(128 + self._signals[0])
 
     def check_room(self) -> None:
         """For a whole fleet: raise if its disks keep it from saving anything more."""

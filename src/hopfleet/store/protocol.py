@@ -4,7 +4,7 @@ from typing import Annotated, TypeAlias
 
 import msgspec
 
-from hopfleet.net import PLANNERS, Method
+from hopfleet.net import PLANNERS, Method, Role
 from hopfleet.store.marks import Bundle, Marks, Segment
 
 MAX_RECORD_BYTES = 32 << 20  # compressed; a busy shard's batch is a thousandth of this
@@ -47,6 +47,7 @@ class Vote(msgspec.Struct, kw_only=True):
 
     serving: bool  # it has caught up
     incarnations: dict[int, int]  # of all replicas, as far as this one knows
+    replicas: list[str] = []  # their addresses, for a caller who has not heard of the last ones
 
 
 class Holdings(Vote):
@@ -106,15 +107,17 @@ class Progress(Vote):
     unfinished: dict[RelativePath, int]  # the bytes that have arrived; empty once it is installed
 
 
+_READERS = *PLANNERS, Role.OPERATOR  # who takes backups
+
 # Fencing, sealing, publishing, pruning, listing and gossip are all this one call.
-MERGE = Method("store.merge", Marks, Holdings, callers=PLANNERS, max_bytes=_MAX_MESSAGE_BYTES)
+MERGE = Method("store.merge", Marks, Holdings, callers=_READERS, max_bytes=_MAX_MESSAGE_BYTES)
 APPEND = Method("store.append", Record, Receipt, callers=PLANNERS, max_bytes=_MAX_MESSAGE_BYTES)
 # A reader spreads a record that it found. No writer is acknowledged, so no fence applies.
 SPREAD = Method("store.spread", Record, Receipt, callers=PLANNERS, max_bytes=_MAX_MESSAGE_BYTES)
 # Answers with the payloads of the first few.
-FETCH = Method("store.fetch", Wanted, list[bytes], callers=PLANNERS, max_bytes=_MAX_MESSAGE_BYTES)
-READ_INDEX = Method("store.read_index", Bundle, Index, callers=PLANNERS)
-READ_CHUNK = Method("store.read_chunk", Place, bytes, callers=PLANNERS)
+FETCH = Method("store.fetch", Wanted, list[bytes], callers=_READERS, max_bytes=_MAX_MESSAGE_BYTES)
+READ_INDEX = Method("store.read_index", Bundle, Index, callers=_READERS)
+READ_CHUNK = Method("store.read_chunk", Place, bytes, callers=_READERS)
 # A whole small file, checked by itself and not with the rest of its bundle.
 READ_FILE = Method("store.read_file", Place, bytes, callers=PLANNERS, max_bytes=_MAX_MESSAGE_BYTES)
 REMNANTS = Method("store.remnants", Bundle, list[Remnant], callers=PLANNERS)

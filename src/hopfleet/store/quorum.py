@@ -50,7 +50,12 @@ def merged(holdings: Iterable[Holdings]) -> Marks:
 
 class Replicas:
     def __init__(self, network: Network, addresses: Sequence[str]) -> None:
+        self._network = network
         self.clients = [Client(network, address) for address in addresses]
+
+    def extend(self, addresses: Sequence[str]) -> None:
+        """Replicas are only ever added, at the end."""
+        self.clients += [Client(self._network, each) for each in addresses[len(self.clients) :]]
 
     def close(self) -> None:
         for client in self.clients:
@@ -102,6 +107,7 @@ class Replicas:
                 for replica in [replica for replica, task in calls.items() if task.done()]:
                     if (vote := calls.pop(replica).result()) is not None:
                         votes[replica] = vote
+                        self.extend(vote.replicas if vote.serving else ())
                 for replica in superseded(votes, heeds_all):
                     del votes[replica]
                 if clock() > complain_at:

@@ -1,8 +1,11 @@
-"""What a worker may change. It saves findings, but begins, publishes and prunes nothing."""
+"""What others than replicas may change.
+
+An operator only reads. A worker saves findings, but begins, publishes and prunes nothing.
+"""
 
 from typing import TypeVar, cast
 
-from hopfleet.net import Denied, Method
+from hopfleet.net import Denied, Method, Role
 from hopfleet.net.wire import Reply
 from hopfleet.store.marks import JOB, Marks
 from hopfleet.store.protocol import SPREAD, Record
@@ -10,8 +13,12 @@ from hopfleet.store.protocol import SPREAD, Record
 T = TypeVar("T")
 
 
-def as_worker(method: Method[T, Reply], request: T) -> T:
-    """As much of the request as a worker may make."""
+def allowed(role: Role, method: Method[T, Reply], request: T) -> T:
+    """As much of the request as that role may make."""
+    if role is Role.COORDINATOR:
+        return request
+    if isinstance(request, Marks) and role is Role.OPERATOR:
+        return cast(T, Marks())
     if isinstance(request, Marks):
         fences = {log: term for log, term in request.fences.items() if log.shard is not None}
         # One that finds a saved record lost on every replica sets the round aside.

@@ -12,15 +12,25 @@ from functools import partial
 from pathlib import Path
 from typing import NoReturn
 
-from hopfleet.net import Client, Method, Network, Peer, Role, Server, Unavailable
+from hopfleet.net import Client, Method, Network, Server, Unavailable
 from hopfleet.net.wire import Reply, Request
 from hopfleet.store import files, protocol, transfer
 from hopfleet.store.disk import Disk
 from hopfleet.store.errors import PASSING, Corrupt, Fenced
 from hopfleet.store.marks import DRAFT, MAP, Bundle, Marks, Segment
-from hopfleet.store.protocol import CALL_S, Chunk, Held, Holdings, Offer, Progress, Receipt, Record
+from hopfleet.store.protocol import (
+    CALL_S,
+    Chunk,
+    Held,
+    Holdings,
+    Offer,
+    Progress,
+    Receipt,
+    Record,
+    Vote,
+)
 from hopfleet.store.quorum import RETRY_S, Replicas, covers_all_saved
-from hopfleet.store.rights import as_worker
+from hopfleet.store.rights import allowed
 
 REPAIR_S = 1.0  # between comparisons, with one peer after another
 COPIES_AT_ONCE = 4  # so that reading, sending and syncing overlap
@@ -52,11 +62,7 @@ class StoreServer:
         def handle(
             method: Method[Request, Reply], answer: Callable[[Disk, Request], Awaitable[Reply]]
         ) -> None:
-            def hear(request: Request, peer: Peer) -> Awaitable[Reply]:
-                allowed = as_worker(method, request) if peer.role is Role.WORKER else request
-                return self._answer(answer, allowed)
-
-            server.handle(method, hear)
+            server.handle(method, lambda it, by: self._answer(answer, allowed(by.role, method, it)))
 
         handle(protocol.MERGE, self._merge)
         handle(protocol.APPEND, self._append)
@@ -69,6 +75,10 @@ class StoreServer:
         handle(protocol.REMNANTS, lambda disk, bundle: to_thread(disk.shelf.remnants, bundle))
         handle(protocol.READ_REMNANT, lambda disk, at: to_thread(disk.shelf.read_remnant, *at))
         handle(protocol.WRITE_CHUNK, self._write)
+
+    def count_with(self, addresses: Sequence[str]) -> None:
+        """Take in the further replicas of a longer list. Whoever calls this one then does too."""
+        self._replicas.extend(addresses)
 
     @property
     def serving(self) -> bool:
@@ -113,7 +123,7 @@ class StoreServer:
             for peer, holdings in zip(peers, answers, strict=True):
                 if holdings:
                     try:
-                        await _take_published(peer, holdings, disk)
+                        await take_published(peer, holdings, disk)
                     except OSError:
                         return False
                     except PASSING:  # another may have it
@@ -143,6 +153,8 @@ class StoreServer:
             raise Unavailable(str(error)) from error
         if disk is not self._disk or not disk.sound:
             raise Unavailable("the replica's disk changed during the call")
+        if isinstance(reply, Vote):
+            reply.replicas = [each.address for each in self._replicas.clients]
         return reply
 
     async def _merge(self, disk: Disk, marks: Marks) -> Holdings:
@@ -250,7 +262,7 @@ class StoreServer:
         log.info("caught up, as incarnation %d", incarnation)
 
     async def _repair(self, disk: Disk, peer: Client) -> None:
-        await _take_published(peer, await peer.call(protocol.MERGE, disk.marks, CALL_S), disk)
+        await take_published(peer, await peer.call(protocol.MERGE, disk.marks, CALL_S), disk)
 
     async def _every(self, period_s: float, chore: Callable[[Disk], Awaitable[None]]) -> NoReturn:
         while True:
@@ -262,7 +274,7 @@ class StoreServer:
                     log.warning("%s: %s", chore.__name__, error)
 
 
-async def _take_published(peer: Client, holdings: Holdings, disk: Disk) -> None:
+async def take_published(peer: Client, holdings: Holdings, disk: Disk) -> None:
     await disk.remember(holdings.marks)
     # The builder of a map that is not published yet is still sending it.
     holdings.bundles = {

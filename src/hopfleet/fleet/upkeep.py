@@ -1,0 +1,99 @@
+"""`hopfleet backup`, `restore` and `grow`."""
+
+import asyncio
+import os
+import shutil
+import tempfile
+import time
+from collections.abc import Callable
+from contextlib import ExitStack, closing, suppress
+from pathlib import Path
+
+from hopfleet.coordinator import calls
+from hopfleet.coordinator.config import API_SUFFIX, STORE, Config
+from hopfleet.coordinator.operator import Operator
+from hopfleet.coordinator.roster import GREET_S, INVITE
+from hopfleet.core import durable
+from hopfleet.core.errors import HopfleetError, InputError
+from hopfleet.core.staging import new_directory
+from hopfleet.fleet.services import control_dir
+from hopfleet.fleet.supervisor import exclusive
+from hopfleet.net import Client, Network, Refused, TlsNetwork, Unavailable, operator_file
+from hopfleet.store.backups import CONTENTS, Contents, checked, copy_store, write_contents
+from hopfleet.store.disk import Disk, read_marks
+from hopfleet.store.marks import Marks
+
+_INSIDE = Path("replica", STORE)  # as in `data`, so that --state reads a backup's maps
+
+
+def back_up(network: Network, addresses: list[str], out: Path) -> Contents:
+    with new_directory(out) as staged:
+        contents = asyncio.run(copy_store(network, addresses, staged / _INSIDE))
+        write_contents(staged / _INSIDE, contents)
+    durable.sync(out.absolute().parent)
+    return contents
+
+
+def check_backup(backup: Path) -> Contents:
+    return checked(backup / _INSIDE)
+
+
+def restore(backup: Path, config: Config, name: str) -> tuple[Contents, Path | None]:
+    """Also return where the replica's earlier data is now, if it had any."""
+    home, control = config.data / name, control_dir(config, config.replica(name))
+    check_backup(backup)
+    durable.make_folder(config.data)
+    with (
+        exclusive(config.data / f"{name}.lock"),
+        tempfile.TemporaryDirectory(dir=config.data) as at,
+    ):
+        contents = checked(store := shutil.copytree(backup / _INSIDE, Path(at) / _INSIDE))
+        (store / CONTENTS).unlink()
+        # What has been revoked since the backup stays revoked.
+        asyncio.run(Disk(store).remember(Marks(access=read_marks(home / STORE).access)))
+        os.sync()
+        earlier = [
+            each for each in (control, home.with_name(name + API_SUFFIX), home) if each.exists()
+        ]
+        aside = (
+            Path(tempfile.mkdtemp(prefix=f"{name}.replaced-", dir=config.data)) if earlier else None
+        )
+        for each in earlier if aside else ():
+            shutil.move(each, str(aside))
+        store.parent.rename(home)
+    durable.sync(config.data)
+    return contents, aside
+
+
+def grow(config: Config, say: Callable[[str], None]) -> None:
+    """Invite the file's last two replicas, and follow until they are the fleet's.
+
+    Only the invitation needs this command. The replicas do the rest by themselves.
+    """
+    operator, said = Operator(config.addresses, config.credentials), ""
+    replicas = operator.ask(calls.FLEET_STATUS, None).replicas
+    while {r.name: r.state for r in replicas} != dict.fromkeys(config.names, "up") or said:
+        if (stage := asyncio.run(_invite(config))) and stage != said:
+            say(stage)
+        said = stage
+        time.sleep(GREET_S)
+        with suppress(HopfleetError):
+            replicas = [] if stage else operator.ask(calls.FLEET_STATUS, None).replicas
+
+
+async def _invite(config: Config) -> str:
+    """What is awaited, if anything."""
+    network = TlsNetwork(operator_file(config.credentials))
+
+    async def ask(name: str, client: Client) -> str:
+        try:
+            return await client.call(INVITE, config.replicas)
+        except Unavailable:
+            return f"Waiting for {name} to start."
+        except Refused as error:
+            raise InputError(f"{config.source}: {error}") from None
+
+    with ExitStack() as stack:
+        clients = [stack.enter_context(closing(Client(network, at))) for at in config.addresses]
+        stages = await asyncio.gather(*map(ask, config.names, clients))
+    return next(filter(None, stages), "")

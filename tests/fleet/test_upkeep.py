@@ -1,0 +1,161 @@
+"""One round goes through an upgrade, a growth, a backup and a restore, on real processes."""
+
+import json
+import shutil
+import subprocess
+from contextlib import ExitStack
+
+import pytest
+
+from hopfleet.client import Client
+from hopfleet.coordinator.config import read_config
+from hopfleet.core import addresses
+from hopfleet.core.release import RELEASE
+from hopfleet.lab.faults import Evidence, Readers
+from hopfleet.lab.faults.promises import maps_are_whole_and_in_order
+from tests.fleet.flawed import LATER
+from tests.fleet.test_mishaps import FLAWED
+from tests.fleet.test_workers import until_probing
+from tests.support.deployment import CONFIG, PORTS, Deployment, free_range
+from tests.support.etcd import needs_etcd
+from tests.support.rounds import assert_sound
+from tests.support.store import flip_bit
+
+UPGRADED = FLAWED, "is_a_later_release"
+
+
+def with_a_first_map(site, control):
+    """Which traced nothing, to save time. The next round is too slow to end by itself."""
+    fleet = Deployment(site, "abc", control, every_hours=0, rate=10, shards=2)
+    (blocklist := site.directory / "blocklist.txt").write_text("::/0")
+    fleet.round("reload")
+    fleet.round("start", "--wait")
+    blocklist.write_text("")
+    fleet.round("reload")
+    return fleet
+
+
+def releases(status):
+    return [each.release for each in (*status.replicas, *status.workers, *status.agents)]
+
+
+def upgrade(site, fleet, worker):
+    fleet.until(lambda status: releases(status) == [RELEASE] * 7)
+    fleet.program, config = UPGRADED, read_config(site.directory / "fleet.toml")
+    for number, name in enumerate("abc"):
+        fleet.stop(name)
+        assert fleet.client.manifest().version == 1
+        fleet.start(name)
+        fleet.until_up()
+        vantage, agent = config.vantage(f"v00{number}"), fleet.agents[number]
+        agent.kill()
+        options = {"name": vantage.name, "address": addresses.text(vantage.address)}
+        options |= {"gateway": vantage.gateway, "credentials": "credentials", "data": "data"}
+        given = [*options.items(), *(("coordinator", each) for each in config.addresses)]
+        given = [f"--{option}={value}" for option, value in given]
+        fleet.agents[number] = site.start("agent", *given, "--receipts=receipts", program=UPGRADED)
+        fleet.until(lambda status, count=2 * number + 2: releases(status).count(LATER) == count)
+        until_probing(fleet)
+    worker.terminate()
+    worker.wait()
+    fleet.start_worker("x", program=UPGRADED)
+    fleet.until(lambda status: releases(status) == [LATER] * 7)
+    assert site.run("status", CONFIG).count(LATER) == 5
+
+
+def invite(site):
+    text, first = (site.directory / "fleet.toml").read_text(), free_range(2 * PORTS)
+    for name, port in ("d", first), ("e", first + PORTS):
+        text += f'[[replica]]\nname = "{name}"\nhost = "127.0.0.1"\nport = {port}\n'
+    (site.directory / "five.toml").write_text(text)
+    growing = site.start("grow", "--config=five.toml", stdout=subprocess.PIPE)
+    assert "Start d and e" in growing.stdout.readline()
+    return growing
+
+
+def start_newcomers(site, fleet):
+    for name in "de":
+        fleet.replicas[name] = site.start("coordinator", "--config=five.toml", f"--name={name}")
+
+
+@needs_etcd
+@pytest.mark.longest
+def test_a_round_goes_on_through_an_upgrade_a_growth_and_a_backup_and_ends_after_a_restore(site):
+    fleet, root = with_a_first_map(site, "etcd"), site.directory
+    fleet.restart_agents("--receipts=receipts")
+    worker = fleet.start_worker("x")
+    fleet.client.download(root / "map-1")
+    fleet.round("start")
+    with ExitStack() as stack:
+        readers = [stack.enter_context(Readers(api)) for api in fleet.apis.values()]
+        until_probing(fleet)
+        upgrade(site, fleet, worker)
+
+        growing = invite(site)
+        start_newcomers(site, fleet)
+        assert "a, b, c, d, e, and all are up" in growing.communicate(timeout=240)[0]
+        for name in "ab":
+            fleet.replicas[name].kill()
+        until_probing(fleet)
+        sizes = sum(each.stat().st_size for each in (root / "receipts").iterdir())
+        site.eventually(
+            lambda: sum(r.stat().st_size for r in (root / "receipts").iterdir()) > sizes
+        )
+
+        shutil.copytree(root / "receipts", root / "confirmed")
+        assert "has map 1 and" in site.run("backup", "--config=five.toml", "--out=backup")
+        assert "in use" in site.run("restore", "backup", CONFIG, "--name=c", status=2)
+        for process in *fleet.agents, *fleet.replicas.values():
+            process.kill()
+            process.wait()
+        for each in [*root.glob("data/[bde]"), root / "receipts"]:
+            shutil.rmtree(each)
+        (root / "confirmed").rename(root / "receipts")
+        for name in "abc":
+            assert "now has map 1" in site.run("restore", "backup", CONFIG, f"--name={name}")
+        fleet.start()
+        fleet.restart_agents("--receipts=receipts")
+        until_probing(fleet)
+        fleet.configure(shards=2)
+        fleet.round("reload", "--from=a")
+        fleet.until(lambda status: status.version == 2)
+    out, readings = assert_sound(site, 2), [each for some in readers for each in some.readings]
+    checked, breaches = maps_are_whole_and_in_order(
+        Evidence(None, None, out, None, readings, [root / "map-1"])
+    )
+    assert checked > 100 and not breaches
+
+
+@needs_etcd
+def test_a_growth_ends_by_itself_although_its_command_and_then_every_replica_is_killed(site):
+    fleet = with_a_first_map(site, "etcd")
+    invite(site).kill()
+    start_newcomers(site, fleet)
+    site.eventually((site.directory / "data" / "d.control" / "etcd").exists)
+    for replica in fleet.replicas.values():
+        replica.kill()
+        replica.wait()
+    fleet.start()
+    start_newcomers(site, fleet)
+    for api in fleet.apis.values():
+        fleet.client = Client(api)
+        fleet.until(lambda status: [each.state for each in status.replicas] == ["up"] * 5)
+    assert fleet.client.manifest().version == 1
+    assert "and then two new ones" in site.run("grow", CONFIG, status=2)
+
+
+def test_a_backup_that_is_damaged_anywhere_replaces_nothing(site):
+    fleet, root = with_a_first_map(site, "embedded"), site.directory
+    site.run("backup", CONFIG, "--out=backup")
+    assert "already exists" in site.run("backup", CONFIG, "--out=backup", status=2)
+    fleet.stop()
+    assert "is sound" in site.run("restore", "backup", "--check")
+    site.run("fetch", "--state=backup", "--out=map")
+    assert json.loads((root / "map" / "manifest.json").read_text())["version"] == 1
+    before = sorted((root / "data").rglob("*"))
+    for pattern in "state", "segments/job.1.*", "bundles/map.*/content/links.parquet", "*.json":
+        for harm in lambda path: flip_bit(path, 5), lambda path: path.unlink():
+            shutil.copytree(root / "backup", root / "harmed", dirs_exist_ok=True)
+            harm(next(root.glob(f"harmed/replica/store/{pattern}")))
+            assert "harmed" in site.run("restore", "harmed", CONFIG, "--name=a", status=2)
+    assert sorted((root / "data").rglob("*")) == before
