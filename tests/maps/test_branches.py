@@ -68,10 +68,12 @@ def test_two_routers_before_a_loopback_are_no_bundle(sketch, tmp_path):
     assert (path_of(map_, 1, 1), path_of(map_, 1, 2)) == ("11 2 30 5", "11 2 30|31 4")
 
 
-@pytest.mark.parametrize(("flows", "path"), [(4, "11 2 30|31 5"), (20, "11 2 30 5")])
-def test_a_link_that_gets_few_of_the_flows_is_no_parallel_one(sketch, tmp_path, flows, path):
-    measure(sketch, 0, *[[1, 2, 30, 40], [1, 2, 30, 41]] * flows)
-    measure(sketch, 2, [1, 2, 31, 40], [1, 2, 31, 41])
+@pytest.mark.parametrize(("flows", "path"), [(2, "11 2 30|31 5"), (8, "11 2 30 5")])
+def test_a_link_that_no_flow_takes_toward_a_router_is_no_parallel_one(
+    sketch, tmp_path, flows, path
+):
+    measure(sketch, 0, *([1, 2, near, far] for near in (30, 31) for far in (40, 41)))
+    measure(sketch, 2, *[[1, 2, 30, 5, 6]] * flows)
     one_budget(sketch, 30, 31)
     one_router(sketch, 40, 41)
     infer(sketch, 1, [11, 2, 30, 5])
@@ -336,11 +338,12 @@ def test_an_exchanges_only_known_address_joins_no_routers(sketch, tmp_path, shar
     assert path_of(sketch.build(tmp_path), 1, 1) == f"110 10 {branches} 50"
 
 
-def test_no_diamond_is_lent_through_an_egress(sketch, tmp_path):
+def test_no_diamond_is_lent_where_the_flows_of_all_trees_keep_to_one_side(sketch, tmp_path):
     """30 and 31 are the ends of one link. Toward another tree, that router may leave by another."""
     measure(sketch, 0, [10, 20, 50, 60], [10, 20, 30, 31, 60])
-    measure(sketch, 2, [10, 20, 40, 80])
-    one_budget(sketch, 30, 40)
+    for tree in range(3, 6):
+        measure(sketch, tree, *[[10, 20, 50, 60, 70, 90 + 2 * tree]] * 3)
+    measure(sketch, 6, [10, 20, 50, 60], [10, 20, 30, 31, 60])
     infer(sketch, 1, [110, 20, 50, 60, 70])
     assert path_of(sketch.build(tmp_path), 1, 1) == "110 20 50 60 70"
 

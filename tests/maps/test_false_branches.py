@@ -44,7 +44,7 @@ def test_a_tree_whose_flows_keep_to_one_side_lacks_the_other(sketch, tmp_path, f
     assert path_of(sketch.build(tmp_path), 1, 1) == path
 
 
-@pytest.mark.parametrize(("flows", "path"), [(2, "11 2 50|51 6"), (6, "11 2 50 6")])
+@pytest.mark.parametrize(("flows", "path"), [(2, "11 2 50|51 6"), (7, "11 2 50 6")])
 def test_a_tree_whose_flows_keep_off_a_parallel_link_lacks_it(sketch, tmp_path, flows, path):
     measure(sketch, 0, [1, 2, 50, 7], [1, 2, 51, 7])
     measure(sketch, 1, *[[1, 2, 50, 6]] * flows)
@@ -59,10 +59,21 @@ def test_a_bundle_is_cut_short_also_where_the_other_side_is_not_listed(sketch, t
     one_router(sketch, *other)
     measure(sketch, 2, *([1, 2, link, 40] for link in wide))
     sides = [[1, 2, link, 50, 6] for link in wide[:8]] + [[1, 2, link, 60, 61] for link in other]
-    measure(sketch, 0, *sides)
+    measure(sketch, 0, *sides * 5)
     infer(sketch, 1, [11, 2, 100, 50, 6])
     [route] = routes(sketch.build(tmp_path), [1], [1])
     assert set(route.hops[2].addresses) == set(map(ip, wide[:8]))
+
+
+def test_trees_with_one_flow_each_refute_a_link_together(sketch, tmp_path):
+    """Nothing shows that this balancer is crowded."""
+    measure(sketch, 0, [1, 2, 50, 7], [1, 2, 51, 7])
+    for tree in range(2, 10):
+        measure(sketch, tree, [1, 2, 50, 7, 8, 100 + 2 * tree])
+    infer(sketch, 1, [11, 2, 50, 7, 8, 9])
+    infer(sketch, 10, [11, 2, 50, 7, 20])
+    map_ = sketch.build(tmp_path)
+    assert (path_of(map_, 1, 1), path_of(map_, 1, 10)) == ("11 2 50 7 8 9", "11 2 50|51 7 20")
 
 
 def test_a_branch_is_not_led_on_by_a_way_that_the_base_does_not_take(sketch, tmp_path):

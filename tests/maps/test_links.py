@@ -149,6 +149,13 @@ def test_a_limited_router_puts_a_gap_in_doubt_though_its_own_links_are_doubtful(
     assert found[1, 3, 1] == "rate_limited"
 
 
+def test_a_per_packet_branch_beside_a_silent_one_is_not_taken_for_a_limited_router(tmp_path):
+    sketch = traces(Sketch(), *[[1, None, 3]] * 20)
+    traces(sketch, *[[1, 2, 3], [1, None, 4], [1, None, 3], [1, 2, 4]] * 2, flow=1)
+    sketch.link([1, None, 3])
+    assert verdicts(sketch, tmp_path)[1, 3, 1] is None
+
+
 def test_a_router_that_forwards_expired_packets_is_a_silent_hop(tmp_path):
     sketch = Sketch()
     sketch.route(0, 0, [9, 1, None, 3, 4])

@@ -56,7 +56,7 @@ def test_a_wide_bundle_beside_a_silent_router_lists_only_the_links_in_use(sketch
     wide = range(100, 108)
     one_router(sketch, *wide)
     measure(sketch, 0, *([1, 2, each, 6] for each in wide))
-    measure(sketch, 1, [1, 2, 100, 7], [1, 2, None, 8, 7])
+    measure(sketch, 1, *[[1, 2, 100, 7], [1, 2, None, 8, 7]] * 6)
     sketch.join(1, 1, [11, 2])
     assert path_of(sketch.build(tmp_path), 1, 1).split()[2] == "100"
 

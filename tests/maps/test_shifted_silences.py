@@ -21,9 +21,11 @@ def forked(spine, branch):
     return sketch
 
 
-@pytest.mark.parametrize("ways", [(SHORT, LONG), (LONG, SHORT)])
-def test_a_detour_does_not_shift_a_silence_that_the_vantage_never_met(tmp_path, ways):
-    assert path_of(forked(*ways).build(tmp_path), 1, 1) == EARLY
+def test_a_detour_does_not_shift_a_silence_that_the_vantage_never_met(tmp_path):
+    map_ = forked(SHORT, LONG).build(tmp_path)
+    assert path_of(map_, 1, 1) == EARLY
+    [route] = routes(map_, [1], [1])
+    assert route.hops[3] == Hop(4, (), "silent", met=False, placed=False)
 
 
 @pytest.mark.parametrize("ways", [(SHORT, LONG), (LONG, SHORT)])
@@ -43,9 +45,29 @@ def test_a_probe_that_may_have_been_past_the_end_places_no_silence(tmp_path):
     assert path_of(sketch.build(tmp_path), 1, 1) == "11 2 3|20 * 7!"
 
 
-def test_a_silence_after_a_shortcut_that_the_vantage_never_met_is_not_called_placed(tmp_path):
-    [route] = routes(forked(LONG, SHORT).build(tmp_path), [1], [1])
-    assert route.hops[3] == Hop(4, (), "silent", met=False, placed=False)
+def test_a_silence_that_only_a_shortcut_puts_there_is_unknown(tmp_path):
+    """If that branch were false, the spine would still give it two right neighbours."""
+    assert path_of(forked(LONG, SHORT).build(tmp_path), 1, 1) == EARLY.replace("*", "?")
+
+
+@pytest.mark.parametrize(
+    ("own", "path"),
+    [
+        ({}, "1 2 3 * 6 7"),
+        ({4: None, 5: None}, "1 2 3 ? 6 7"),
+        ({2: 2, 4: None}, "1 2! 3 ? 6 7"),
+        ({3: 3, 4: None}, "1 2 3! * 6 7"),
+        ({6: 7, 4: None}, "1 2 3 * 6 7!"),
+    ],
+)
+def test_another_prefixs_silence_does_not_explain_a_pairs_unanswered_probe(tmp_path, own, path):
+    """The pair's true way may be shorter, and its probe past the end."""
+    sketch = Sketch()
+    measure(sketch, 0, [1, *SHORT])
+    sketch.add("members", 1, 0)
+    for hop, address in own.items():
+        sketch.hop(0, 1, hop, address, flow=hop)
+    assert path_of(sketch.build(tmp_path), 0, 1) == path
 
 
 @pytest.mark.parametrize(("heard", "silent"), [({}, []), ({3: 20}, [6])])

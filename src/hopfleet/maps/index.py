@@ -385,7 +385,7 @@ class Entrances:
 
 @dataclass(frozen=True)
 class Nodes:
-    """By address. This table and the next nine are from `building/branching`."""
+    """By address. This table and the next ten are from `building/branching`."""
 
     node: Array = field(default_factory=_no_rows)  # the lowest address that leads on alike
     has_faces: Array = field(default_factory=_no_rows)  # only `Faces` says whom it answers
@@ -432,6 +432,15 @@ class Leads:
 
 
 @dataclass(frozen=True)
+class Exits:
+    """All the links by which flows left one node on their way to another, toward any tree. It is
+    here only if so many did that they would have shown one more."""
+
+    key: Array = field(default_factory=_no_rows)  # node, node; repeats
+    link: Array = field(default_factory=_no_rows)  # row of `Bundles`, in order
+
+
+@dataclass(frozen=True)
 class Company:
     """The other arcs of its node that a link was in use with, or is not, where that may matter."""
 
@@ -441,7 +450,8 @@ class Company:
 
 @dataclass(frozen=True)
 class Cuts:
-    """Links that a crowded balancer may leave out on the way to the node after their far end."""
+    """Links that a crowded balancer may leave out on the way to the node after their far end.
+    A map that has `Exits` leaves this table and the next empty."""
 
     key: Array = field(default_factory=_no_rows)  # row of `Bundles`, node
 
@@ -544,6 +554,7 @@ class Index:
     steps: Steps = field(default_factory=Steps)
     forks: Forks = field(default_factory=Forks)
     leads: Leads = field(default_factory=Leads)
+    exits: Exits = field(default_factory=Exits)
     company: Company = field(default_factory=Company)
     cuts: Cuts = field(default_factory=Cuts)
     unused: Unused = field(default_factory=Unused)

@@ -66,7 +66,8 @@ def judge(
     least_gap = np.full(len(book), gap.max(initial=0))
     np.minimum.at(least_gap, far[named & proven], gap[named & proven])
     identity = identities(found["identities"], book)
-    is_limited = _limited(habits, found["limits"], book, identity)[near]
+    balanced = np.setdiff1d(near[seen.scrambled], far[seen.scrambled])
+    is_limited = _limited(habits, balanced, found["limits"], book, identity)[near]
     # Lost replies keep a limited router's own links from being proven, so any sighting counts.
     sighted = named & (proven | ~expired)
     limited = _hide_routers(identity[near], far, gap, identity, sighted, sighted & is_limited)
@@ -108,12 +109,16 @@ def _hide_routers(
     return hides
 
 
-def _limited(habits: Habits, limits: pa.Table, book: AddressBook, identity: Array) -> Array:
-    """For each address, whether what may be its router has lost replies to a limit."""
+def _limited(
+    habits: Habits, balanced: Array, limits: pa.Table, book: AddressBook, identity: Array
+) -> Array:
+    """For each address, whether what may be its router has lost replies to a limit. Of the
+    `balanced` ones, after which flows begin to waver, a silent branch may have had those."""
     lost, asked_again = (
         np.bincount(identity, each, len(book)) for each in (habits.lost, habits.asked_again)
     )
     limited: Array = rules.is_limited(lost, asked_again)
+    limited[identity[balanced]] = False
     learned = limits.filter(limits["rate"].is_valid())
     limited[identity[book.ids(learned["address"])]] = True
     return limited[identity]

@@ -8,6 +8,7 @@ typedef struct {
     List expected; /* the sightings of the spine and its branches */
     List listed;   /* those, and the vantage's other replies that the path shows */
     List disputed; /* as in `Graph` */
+    Columns planned; /* at which the spine is silent; a walk has weighed those distances */
 } Listing;
 
 static inline Columns from_on(int column) { return ~span(0, column); }
@@ -106,6 +107,18 @@ static Columns astray(const Listing *path, List heard) {
     return found | past_the_end(path, strays) | rivalled(path, strays);
 }
 
+/* Whether flows were seen to go from a node into so many silent hops. A step that a tail has only
+   inferred counts if flows toward its base took it. */
+static bool leads_in(const Pair *p, Id node, int hops) {
+    ROWS(step, steps_from(p, node, true)) {
+        Id arc = at(&p->ix->steps_arc, step);
+        if (arc == NONE || gap_of(p->ix, arc) < hops) continue;
+        if (was_taken(p->ix, p->tree, node, arc) || was_taken(p->ix, p->base, node, arc))
+            return true;
+    }
+    return false;
+}
+
 /* Finds the silences that some router right before their run was not seen to lead into. They are
    `grafted` if it is the listed flow's, and in the prefix's own tree rather than its base. */
 static void find_bypassed(const Listing *path, Columns *bypassed, Columns *grafted) {
@@ -115,11 +128,7 @@ static void find_bypassed(const Listing *path, Columns *bypassed, Columns *graft
         EACH(met, path->listed) {
             if (HIGH(met) != start - 1) continue;
             Id node = node_of(ix, LOW(met));
-            bool leads_in = false;
-            ROWS(step, steps_from(path->p, node, true))
-                leads_in |= at(&ix->steps_measured, step) &&
-                            gap_of(ix, at(&ix->steps_arc, step)) > column - start;
-            if (leads_in) continue;
+            if (leads_in(path->p, node, column - start + 1)) continue;
             *bypassed |= just(column);
             if (LOW(met) == path->cells->at[start - 1] && has(&ix->steps_key, path->p->tree, node))
                 *grafted |= just(column);
@@ -174,8 +183,14 @@ static Silences judge_silences(const Listing *path, const Results results[3]) {
     later = in_later_turns(path, results, path->p->base);
     sure |= (base->placed | (base->missed & inner)) & ~(against | grafted | later);
 
+    /* The pair's unanswered probe would seem to prove a silence, so its own replies must show that
+       its flows get that far. */
+    int reached = furthest_hop(own->heard);
+    sure &= ~dead | span(0, run_at(path->cells, reached).stop);
+
     Columns doubted = silent & ~sure;
     if (doubted && !is_shifted(path, tree->heard) && !is_shifted(path, base->heard))
-        doubted &= against | disputed(path) | dead | (bypassed & rivalled(path, path->listed));
+        doubted &= against | disputed(path) | dead | ~path->planned |
+                   (bypassed & rivalled(path, path->listed));
     return (Silences){missed & first, silent & sure, doubted};
 }

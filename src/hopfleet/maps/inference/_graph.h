@@ -9,6 +9,7 @@ typedef struct {
     int near, far; /* places */
     int gap, arc;
     int own;        /* the spine's address, or NONE for an edge beside it */
+    int row;        /* the first of the spine's that lies ahead */
     Rows addresses; /* at its far end; the spine's comes first */
 } Edge;
 
@@ -53,12 +54,12 @@ static void connect_places(const Growth *g, Graph *graph) {
     int count = 0;
     for (int row = 0; row < g->rows; row++) {
         int near = row ? g->nodes.at[row - 1] : NONE;
-        edges[count++] = (Edge){near, g->nodes.at[row], g->gap[row], g->arc[row], g->address[row]};
+        edges[count++] = (Edge){near, g->nodes.at[row], g->gap[row], g->arc[row], g->address[row], row};
         if (g->is_refuted[row]) push(&graph->disputed, near);
     }
     EACH(move, g->arcs) {
         Id arc = HIGH(move);
-        edges[count++] = (Edge){near_of(ix, arc), far_of(ix, arc), gap_of(ix, arc), arc, NONE};
+        edges[count++] = (Edge){near_of(ix, arc), far_of(ix, arc), gap_of(ix, arc), arc, NONE, LOW(move)};
     }
     bool *is_kept = graph->disputed.count ? unrefuted(g, edges, count) : NULL;
     if (is_kept) graph->disputed.count = 0;
@@ -122,7 +123,8 @@ static void name_edge(Graph *graph, Edge *edge, Id address) {
     all[n] = address;
 }
 
-static void name_edges_from(const Pair *p, Graph *graph, int place) {
+static void name_edges_from(const Growth *g, Graph *graph, int place) {
+    const Pair *p = g->p;
     const Index *ix = p->ix;
     Rows edges = edges_from(graph, place);
     uint64_t arcs = 0;
@@ -142,6 +144,7 @@ static void name_edges_from(const Pair *p, Graph *graph, int place) {
             else if (!keeps_company(ix, link, arcs & ~bit_of(edge->arc), width > SURE_WIDTH))
                 continue;
             else if (for_tree_or_base(p, &ix->unused_key, link)) continue;
+            else if (is_avoided(g, link, edge->row) && !flows_toward_tree(p, address)) continue;
             if (address != NONE && !is_cut(ix, graph, link, edge->far))
                 name_edge(graph, edge, address);
         }
@@ -155,6 +158,6 @@ static Graph widen(const Pair *p, const Cells *spine) {
     Growth growth = {p};
     if (!p->ix->arcs_key.length || !grow(&growth, spine)) return graph;
     connect_places(&growth, &graph);
-    for (int place = 0; place < graph.nodes.count; place++) name_edges_from(p, &graph, place);
+    for (int place = 0; place < graph.nodes.count; place++) name_edges_from(&growth, &graph, place);
     return graph;
 }

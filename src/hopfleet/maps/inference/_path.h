@@ -159,6 +159,7 @@ static Path infer(const Pair *p, const Cells *spine, const Graph *graph, bool is
         extend(&branches, merged);
         Listing listing = {p, cells, sightings_in(cells, branches), sightings_in(cells, extra)};
         if (!is_traced) listing.disputed = graph->disputed;
+        SILENCES(column, is_traced ? cells : spine) listing.planned |= just(column);
         Silences found = judge_silences(&listing, results);
         path.placed = found.placed;
         path.doubted = is_whole ? 0 : found.doubted;

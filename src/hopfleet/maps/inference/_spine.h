@@ -94,9 +94,9 @@ static bool turns_back(const Index *ix, const int32_t *hops) {
            ask(ix->turns_back, "LLL", hops[0], hops[1], hops[2]);
 }
 
-static bool was_taken(const Pair *p, Id node, Id arc) {
-    ROWS(row, rows_at(&p->ix->steps_key, KEY(p->tree, node)))
-        if (at(&p->ix->steps_measured, row) && at(&p->ix->steps_arc, row) == arc) return true;
+static bool was_taken(const Index *ix, Id tree, Id node, Id arc) {
+    ROWS(row, rows_at(&ix->steps_key, KEY(tree, node)))
+        if (at(&ix->steps_measured, row) && at(&ix->steps_arc, row) == arc) return true;
     return false;
 }
 
@@ -115,7 +115,7 @@ static void cut_detour(const Pair *p, Cells *cells) {
             if (!turns_back(p->ix, cells->at + columns[first])) continue;
         }
         Id away = arc_between(p->ix, nodes[first], nodes[first + 1], gap);
-        if (again - first > stop - start && !was_taken(p, nodes[first], away))
+        if (again - first > stop - start && !was_taken(p->ix, p->tree, nodes[first], away))
             start = first, stop = again;
     }
     if (stop - start == 1) return;

@@ -61,6 +61,26 @@ static bool is_shunned(const Pair *p, Id arc) {
     return flows > 1 && (flows - 1) * log1p((double)width_of(ix, arc) / widest) >= VETO;
 }
 
+/* Whether the flows of all trees keep off a link, on their way to one of the spine's next nodes. */
+static bool is_avoided(const Growth *g, Id link, int row) {
+    const Index *ix = g->p->ix;
+    Id key = at(&ix->bundles_key, link), node = near_of(ix, HIGH(key));
+    for (int ahead = row; ahead < Py_MIN(row + REACH, g->rows); ahead++) {
+        Rows exits = rows_at(&ix->exits_key, KEY(node, g->nodes.at[ahead]));
+        bool is_used = !count_of(exits);
+        ROWS(n, exits) is_used |= at(&ix->exits_link, n) == link;
+        if (!is_used) return true;
+    }
+    return false;
+}
+
+/* The same for all links of an arc, which may be NONE. */
+static bool is_barred(const Growth *g, Id arc, int row) {
+    ROWS(link, under(&g->p->ix->bundles_key, arc))
+        if (!is_avoided(g, link, row)) return false;
+    return true;
+}
+
 /* Adds the other sides of the diamonds that begin with this arc and end on the spine. */
 static void add_twins(const Growth *g, Id arc, int row, List *twins) {
     const Index *ix = g->p->ix;
@@ -87,7 +107,7 @@ static void refute(Growth *g, List taken) {
     EACH(move, taken) g->is_refuted[LOW(move)] &= HIGH(move) != g->arc[LOW(move)];
     EACH(move, taken) {
         int row = LOW(move);
-        if (!g->is_refuted[row] || g->arc[row] == NONE) continue;
+        if (!g->is_refuted[row] || is_barred(g, g->arc[row], row)) continue;
         List twins = {0};
         add_twins(g, HIGH(move), row, &twins);
         EACH(twin, twins) g->is_refuted[row] &= HIGH(twin) != g->arc[row];
@@ -199,7 +219,9 @@ static bool grow(Growth *g, const Cells *spine) {
         if (!g->is_refuted[row]) add_twins(g, g->arc[row], row, &twins);
     for (;; twins = rejoin(g), moves.count = 0) {
         EACH(twin, twins)
-            if (!has_arc(g, HIGH(twin)) && !is_shunned(g->p, HIGH(twin))) push(&moves, twin);
+            if (!has_arc(g, HIGH(twin)) && !is_shunned(g->p, HIGH(twin)) &&
+                !is_barred(g, HIGH(twin), LOW(twin)))
+                push(&moves, twin);
         if (!moves.count) return true;
         follow(g, moves);
     }

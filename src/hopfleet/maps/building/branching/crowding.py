@@ -3,7 +3,7 @@
 import numpy as np
 
 from hopfleet.maps import index as ix
-from hopfleet.maps.arcs import far_of, near_of, rows_at, rows_under
+from hopfleet.maps.arcs import near_of, rows_at, rows_under
 from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, hashed, run_starts
 from hopfleet.maps.inference._engine import SURE_WIDTH
 
@@ -37,26 +37,6 @@ def find_company(index: ix.Index, taken: ix.Taken) -> ix.Company:
     key = np.concatenate([seen[rows] << 1 | _WITH, ix.high(apart) << 1 | _WITHOUT])
     order = key.argsort()
     return ix.Company(key[order], np.concatenate([fellows[rows], _bits(ix.low(apart))])[order])
-
-
-def find_cuts(index: ix.Index, taken: ix.Taken) -> ix.Cuts:
-    """A path may lack the other side of a crowded fork. So no link is safe there unless some tree
-    took it at such a fork."""
-    steps, width = index.steps, np.bincount(ix.high(index.bundles.key))
-    rows = np.flatnonzero(steps.measured)
-    fork = np.unique(steps.key[rows], return_inverse=True)[1]
-    is_crowded = np.bincount(fork, width[steps.arc[rows]]) > SURE_WIDTH
-    rows = rows[(is_crowded & (np.bincount(fork) > 1))[fork]]
-    tree, arc = ix.high(steps.key[rows]), steps.arc[rows]
-    owners, links = rows_under(index.bundles.key, arc)
-    is_taken = find(taken.key, ix.pair_key(tree[owners], links)) != NONE
-    unsafe = ~np.isin(links, links[is_taken])
-    owners, links = owners[unsafe], links[unsafe]
-    which, rows = rows_at(steps.key, ix.pair_key(tree, far_of(index.arcs.key[arc]))[owners])
-    links, then = links[which], steps.arc[rows]
-    return ix.Cuts(
-        distinct(ix.pair_key(links[then != NONE], far_of(index.arcs.key[then[then != NONE]])))
-    )
 
 
 def _bits(arcs: Array) -> Array:

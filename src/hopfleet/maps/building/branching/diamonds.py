@@ -5,7 +5,6 @@ meet again at some node, does the same with every tree that takes one of them to
 """
 
 from concurrent.futures import Executor
-from functools import partial
 
 import numpy as np
 
@@ -23,21 +22,17 @@ from hopfleet.maps.arrays import (
     run_starts,
     search,
 )
-from hopfleet.maps.building.branching.nodes import egresses
-from hopfleet.maps.building.branching.steps import tree_ranges
-from hopfleet.maps.building.branching.vetoes import surprise
 from hopfleet.maps.inference._engine import REACH
 
 # In nats: what a tree that took both sides counts for a diamond, and the most that one which took
-# only one counts against it. Its flows may all have hashed alike, but a false diamond spoils every
-# path through it.
-SUPPORT, MOST_DOUBT = 1.0, 2.0
+# only one counts against it. Its flows may all have hashed alike.
+SUPPORT, MOST_DOUBT = 4.0, 2.0
 MOST_SIDES = 32  # of a diamond that serves other trees; each path's work grows with their square
 
 
-def find_diamonds(index: ix.Index, flows: Array, pool: Executor) -> tuple[ix.Forks, ix.Leads]:
-    """`flows` counts those that took each of the index's steps."""
-    parts = list(pool.map(partial(_Trees, index, flows), *tree_ranges(index.steps.key)))
+def find_diamonds(
+    index: ix.Index, parts: list["Trees"], pool: Executor
+) -> tuple[ix.Forks, ix.Leads]:
     # One wrongly inferred step would make a diamond for every tree, so those rest on replies alone.
     measured = distinct(np.concatenate([part.measured_leads for part in parts]))
     forks = _forks(parts, measured, np.bincount(ix.high(index.bundles.key)), pool)
@@ -48,34 +43,29 @@ def find_diamonds(index: ix.Index, flows: Array, pool: Executor) -> tuple[ix.For
     return forks, ix.Leads(key[order], ix.high(leads[order]).astype(np.int32))
 
 
-def without_egresses(index: ix.Index, forks: ix.Forks, identity: Array) -> ix.Forks:
-    """A router that answers from its egress is a node for each next hop. Which of those a tree
-    takes is that router's own choice, of which another tree's diamond says nothing."""
-    near, far = near_of(index.arcs.key), far_of(index.arcs.key)
-    _, router, parts = np.unique(
-        ix.pair_key(near, identity[far]), return_inverse=True, return_counts=True
-    )
-    is_egress = (parts[router] > 1) & np.isin(far, index.nodes.node[egresses(index)])
-    is_egress &= np.bincount(near, minlength=len(identity))[far] == 1
-    return ix.Forks(forks.key[~is_egress[forks.arc]], forks.arc[~is_egress[forks.arc]])
+def surprise(flows: Array, taken: Array, missed: Array | int) -> Array:
+    """How unlikely it is, in nats, that flows kept to `taken` links beside `missed` ones."""
+    nats: Array = (flows - 1) * np.log1p(missed / np.maximum(taken, 1))
+    return nats
 
 
-class _Trees:
+class Trees:
     """The steps of some trees. A *side* of a diamond is the key (first arc, node at its end)."""
 
     def __init__(self, index: ix.Index, flows: Array, rows: slice) -> None:
-        self._key, self._arc, self._flows = (
+        """`flows` counts those that took each of the index's steps."""
+        self.key, self._arc, self._flows = (
             index.steps.key[rows],
             index.steps.arc[rows],
             flows[rows],
         )
-        self._ahead = self._stretches(index.arcs, self._arc != NONE)
-        self.leads = _leads(self._arc, self._ahead)
+        self.ahead = self._stretches(index.arcs, self._arc != NONE)
+        self.leads = _leads(self._arc, self.ahead)
         self.measured_leads = _leads(self._arc, self._stretches(index.arcs, self._flows > 0))
 
     def _stretches(self, arcs: ix.Arcs, usable: Array) -> Array:
         """For each step, the nodes that most of its tree's flows meet next. NONE pads the rows."""
-        key, rows = self._key, np.arange(len(self._key))
+        key, rows = self.key, np.arange(len(self.key))
         far = np.full(len(key) + 1, NONE, np.int32)  # the last is for NONE
         far[:-1][usable] = far_of(arcs.key[self._arc[usable]])
         starts = run_starts(key)
@@ -93,7 +83,7 @@ class _Trees:
         It ends at the first node on one arc's way to which the other is known to lead.
         """
         seen = np.flatnonzero(self._flows)
-        first, second = (seen[rows] for rows in pairs_in_runs(self._key[seen]))
+        first, second = (seen[rows] for rows in pairs_in_runs(self.key[seen]))
         ends = self._meeting(first, second, leads), self._meeting(second, first, leads)
         ends[1][ends[1] == ends[0]] = NONE
         end, arcs = np.concatenate(ends), np.tile(self._arc[np.stack([first, second])], 2)
@@ -101,7 +91,7 @@ class _Trees:
 
     def _meeting(self, one: Array, other: Array, leads: Array) -> Array:
         end, open_ = np.full(len(one), NONE), np.arange(len(one))
-        for column in self._ahead.T:
+        for column in self.ahead.T:
             node = column[one[open_]]
             met = find(leads, ix.pair_key(self._arc[other[open_]], node)) != NONE
             end[open_[met]], open_ = node[met], open_[~met & (node != NONE)]
@@ -111,14 +101,14 @@ class _Trees:
         """For each of the sorted sides: how unlikely it is, in nats, that so many of a tree's
         flows took it and none its twin arc."""
         busy = np.flatnonzero(self._flows > 1)
-        owners, rows = rows_at(sides, ix.pair_key(self._arc[busy, None], self._ahead[busy]).ravel())
-        step, twin, tree = busy[owners // REACH], twins[rows], ix.high(self._key)
+        owners, rows = rows_at(sides, ix.pair_key(self._arc[busy, None], self.ahead[busy]).ravel())
+        step, twin, tree = busy[owners // REACH], twins[rows], ix.high(self.key)
         alone = find(distinct(ix.pair_key(tree, self._arc)), ix.pair_key(tree[step], twin)) == NONE
         nats = surprise(self._flows[step], width[self._arc[step]], width[twin])
         return np.bincount(rows, np.minimum(nats, MOST_DOUBT) * alone, len(sides))
 
 
-def _forks(parts: list[_Trees], leads: Array, width: Array, pool: Executor) -> ix.Forks:
+def _forks(parts: list[Trees], leads: Array, width: Array, pool: Executor) -> ix.Forks:
     shown = np.concatenate(list(pool.map(lambda part: part.diamonds(leads), parts)), axis=1)
     sides = distinct(shown.ravel())
     a, b = (search(sides, each) for each in shown)

@@ -2,6 +2,7 @@
 
 from concurrent.futures import Executor
 from dataclasses import replace
+from functools import partial
 
 import numpy as np
 
@@ -9,14 +10,20 @@ from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.arcs import find_arcs, find_entrances
 from hopfleet.maps.arrays import Array
-from hopfleet.maps.building.branching.crowding import find_company, find_cuts
-from hopfleet.maps.building.branching.diamonds import find_diamonds, without_egresses
+from hopfleet.maps.building.branching.crowding import find_company
+from hopfleet.maps.building.branching.diamonds import Trees, find_diamonds
+from hopfleet.maps.building.branching.exits import find_exits
 from hopfleet.maps.building.branching.faces import find_faces
 from hopfleet.maps.building.branching.mending import mend
 from hopfleet.maps.building.branching.nodes import find_nodes
-from hopfleet.maps.building.branching.steps import find_steps, find_taken, last_hops, with_twin_ends
+from hopfleet.maps.building.branching.steps import (
+    find_steps,
+    find_taken,
+    last_hops,
+    tree_ranges,
+    with_twin_ends,
+)
 from hopfleet.maps.building.branching.turning import turn_off
-from hopfleet.maps.building.branching.vetoes import find_unused
 from hopfleet.maps.building.merges import find_wavering
 from hopfleet.maps.building.responders import find_responders
 
@@ -46,11 +53,8 @@ def with_branches(index: ix.Index, identity: Array, pool: Executor) -> ix.Index:
     taken = find_taken(index, pool)
     steps, flows = find_steps(index, taken, with_twin_ends(index, ends), pool)
     index = turn_off(mend(replace(index, steps=steps), flows))
-    company = pool.submit(find_company, index, taken)
-    unused, wavering = pool.submit(find_unused, index, taken), pool.submit(find_wavering, index)
-    forks, leads = find_diamonds(index, flows, pool)
-    forks = without_egresses(index, forks, identity)
-    index = replace(index, forks=forks, leads=leads, company=company.result())
-    return replace(
-        index, unused=unused.result(), cuts=find_cuts(index, taken), wavering=wavering.result()
-    )
+    company, wavering = pool.submit(find_company, index, taken), pool.submit(find_wavering, index)
+    parts = list(pool.map(partial(Trees, index, flows), *tree_ranges(steps.key)))
+    forks, leads = find_diamonds(index, parts, pool)
+    index = replace(index, forks=forks, leads=leads, exits=find_exits(index, parts, taken, pool))
+    return replace(index, company=company.result(), wavering=wavering.result())

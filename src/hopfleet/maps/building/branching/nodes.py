@@ -32,8 +32,6 @@ LEAST_VIEWERS = 4  # of two addresses together, for them to be faces, or all of 
 LEAST_REPLIES = 12  # to each viewer, of which a balancer would have drawn some from the other
 SURE_WAYS_OUT = 6  # in common, beyond which more make two faces no surer
 LEAST_ALIASES = 3  # before one set of links, for it to be all that their router has
-# No balancer gives one link 3 times as many flows as another, with 4 added to those for chance.
-UNEVEN, CHANCE_FLOWS = 3, 4
 
 _ID_HABITS = Signals.COUNTER | Signals.RANDOM_IDS
 
@@ -74,23 +72,7 @@ def find_nodes(index: ix.Index, identity: Array, ends: Array, views: Array) -> A
     a, b = _faces(index, router, identity, views)
     router = _joined(router, a, b)
     has_faces = np.isin(router, router[a]) & ~varies(router, views)
-    node = np.where(has_faces, router, parted(router))
-    is_apart = _is_outweighed(index, node, near[gap == 0], far[gap == 0]) & varies(node, views)
-    is_apart &= ~kinds.is_whole
-    return _renamed(np.where(is_apart, np.arange(len(node)) + len(node), node))
-
-
-def _is_outweighed(index: ix.Index, node: Array, near: Array, far: Array) -> Array:
-    """For each address: whether its link drew far fewer flows than one that seems parallel to it.
-    A balancer would have shared them out, so the two lead to different routers."""
-    ways = distinct(ix.pair_key(far, node[near]))
-    ways = ways[np.bincount(ix.high(ways))[ix.high(ways)] == 1]
-    address = ix.high(ways)
-    flows = index.replies.counts(len(node))[address]
-    arc = np.unique(ix.pair_key(ix.low(ways), node[address]), return_inverse=True)[1]
-    most = np.zeros(len(arc), int)
-    np.maximum.at(most, arc, flows)
-    return np.isin(np.arange(len(node)), address[most[arc] > UNEVEN * (flows + CHANCE_FLOWS)])
+    return _renamed(np.where(has_faces, router, parted(router)))
 
 
 def _renamed(group: Array) -> Array:

@@ -1,0 +1,40 @@
+"""The test of every link that a path borrows from other trees.
+
+Routers forward by destination, so flows that are on their way to one node leave another by the same
+links. A false branch that many paths would list is passed by many flows, of which none takes it.
+So the more harm it would do, the surer it is to be found. See journal/branches.md.
+"""
+
+from concurrent.futures import Executor
+
+import numpy as np
+
+from hopfleet.maps import index as ix
+from hopfleet.maps.arcs import near_of, rows_under
+from hopfleet.maps.arrays import Array, distinct, run_starts, search
+from hopfleet.maps.building.branching.diamonds import Trees, surprise
+from hopfleet.maps.building.branching.steps import counted
+
+LEAST_SURPRISE = 4.0  # in nats, had they missed a link. Each path makes several such tests
+
+
+def find_exits(index: ix.Index, parts: list[Trees], taken: ix.Taken, pool: Executor) -> ix.Exits:
+    near = near_of(index.arcs.key[ix.high(index.bundles.key)])
+
+    def among(trees: Trees) -> tuple[Array, Array]:
+        """The keys (node ahead on any branch, link), and their flows."""
+        _, rows = rows_under(taken.key, distinct(ix.high(trees.key)))
+        tree, link = ix.high(taken.key[rows]), ix.low(taken.key[rows])
+        ahead = ix.pair_key(search(trees.key, trees.key)[:, None], trees.ahead).ravel()
+        ahead = distinct(ahead[ahead >= 0])
+        owners, found = rows_under(ahead, search(trees.key, ix.pair_key(tree, near[link])))
+        return counted(ix.pair_key(ix.low(ahead[found]), link[owners]), taken.flows[rows[owners]])
+
+    used, flows = counted(*map(np.concatenate, zip(*pool.map(among, parts), strict=True)))
+    key = ix.pair_key(near[ix.low(used)], ix.high(used))  # a node's links are numbered in a row
+    starts = run_starts(key)
+    width = np.diff(starts, append=len(key))
+    are_all = surprise(np.add.reduceat(flows, starts), width, 1) >= LEAST_SURPRISE
+    rows = np.flatnonzero(are_all.repeat(width))
+    rows = rows[key[rows].argsort(kind="stable")]
+    return ix.Exits(key[rows], ix.low(used[rows]).astype(np.int32))
