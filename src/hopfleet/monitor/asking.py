@@ -103,7 +103,8 @@ class Asker:
                 break
         # Further on, each silence is borne out by the others.
         doubted = range(1, min(trace.top + 2, asked) + 1)
-        await ask([hop for hop in doubted if not flow.results[hop].responder], PATIENT_S)
+        heard = {each.hop_limit for each in results if each.responder}
+        await ask([hop for hop in doubted if hop not in heard], PATIENT_S)
         trace = ends.read(flow.vantage, flow.target, results, LOOK)
         hops = {h: a for h, a in trace.routers.items() if not trace.turn or h <= trace.turn[-1]}
         if (refusal := trace.refusal) and refusal.responder:

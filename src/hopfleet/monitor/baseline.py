@@ -21,6 +21,8 @@ from hopfleet.planner.probing import Flow, Flows
 
 SPOT = np.dtype([("vantage", "i2"), ("prefix", "i4"), ("key", "u4"), ("hop", "i2")])
 
+LOOP_HOPS = 4  # past the last one, that a probe may go into a loop: some double it at each turn
+
 Hops: TypeAlias = dict[int, Address]  # the routers of one flow, by hop
 
 
@@ -54,8 +56,8 @@ class Baseline:
         sources = {(each.name, each.address) for each in last.vantages if is_same}
         vantages[[(each.name, each.address) not in sources for each in job.vantages]] = NONE
         self.sender = inverse(vantages, len(last.vantages))  # each vantage's id in the job
-        self._target = inverse(prefixes, len(table.key))
-        self.flows = _Flows(job, self.sender, self._target)
+        self.target = inverse(prefixes, len(table.key))  # and each prefix's
+        self.flows = _Flows(job, self.sender, self.target)
         # By address. Those of one `router` surely are; those of one `identity` may be.
         self.router = _grouped(index.addresses.router, index.nodes.node)
         self.identity = _grouped(self.router, index.identities.identity)
@@ -70,12 +72,14 @@ class Baseline:
 
     def allows(self, spots: Array) -> Array:
         """The operator may have chosen another address, and then the old one is off limits."""
-        targets, target = self.job.targets, self._target[spots["prefix"]]
+        targets, target = self.job.targets, self.target[spots["prefix"]]
         old = octets(self.index.prefixes.address[spots["prefix"]]).view(">u8")
         new = targets.address[target].view(">u8")
         differing = (old[:, 1] >> 16 << 16 | spots["key"] >> 16) ^ new[:, 1]
         is_near = (old[:, 0] == new[:, 0]) & (differing >> targets.free_bits[target] == 0)
         allowed: Array = is_near & (target != NONE) & (self.sender[spots["vantage"]] != NONE)
+        table, prefix = self.index.prefixes, spots["prefix"]
+        allowed &= ~table.loops(prefix) | (spots["hop"] - LOOP_HOPS <= table.hop[prefix])
         return allowed
 
     def spots_of(self, rows: Array) -> Array:

@@ -19,6 +19,7 @@ from hopfleet.planner.probing import Prober
 
 # Between two looks at a link that is down: at first, at most, and as a part of its time down.
 FIRST_LOOK_S, LAST_LOOK_S, LOOK_PART = 3.0, 20.0, 0.02
+TRACE_S = 40.0  # between those that trace the whole flow
 # A link flaps if it fails so soon after its return. It must then stay up for a while, and longer
 # after a further flap, before it counts as back.
 FLAP_S, HOLDS_S = 600.0, (0.0, 45.0, 90.0)
@@ -154,6 +155,9 @@ class Failures:
         event = loss.courses[0].event(kind, subject, state, times, self._prober.now, touched)
         return replace(event, near=text(near), far=text(far))
 
+    def lies_on(self, failure: Failure, path: Collection[int]) -> bool:
+        return self._lies_among(failure, self._routers(path))
+
     def _routers(self, path: Collection[int]) -> set[int]:
         return {*self._wires.baseline.identity[[*path]].tolist()}
 
@@ -191,13 +195,18 @@ class Failures:
 
     async def _await_return(self, failure: Failure) -> None:
         prober, event = self._prober, failure.event
-        down_at = event.confirmed
+        down_at = traced_at = event.confirmed
         for turn in count():
             await prober.sleep(
                 min(FIRST_LOOK_S + LOOK_PART * (down_at - event.confirmed), LAST_LOOK_S)
             )
             flows, seen_at = [it for it in failure.flows if self._asker.present(it)], prober.now
-            is_up = flows and await self._stays_up(failure, flows[turn % len(flows)])
+            if not flows:
+                continue
+            flow = flows[turn % len(flows)]
+            if seen_at > traced_at + TRACE_S:
+                traced_at, flow = seen_at, await self._shifted(flow)
+            is_up = await self._stays_up(failure, flow)
             if is_up and (courses := await self._asker.traces([next(iter(flows[0]))])):
                 break
             down_at = seen_at
@@ -206,6 +215,13 @@ class Failures:
         self._open.pop(event.subject, None)
         self._returned.append((prober.now, failure))
         self._ended(failure)
+
+    async def _shifted(self, flow: dict[Spot, Address]) -> dict[Spot, Address]:
+        """Another change may have moved the link nearer or further meanwhile."""
+        spot, far = next(iter(flow.items()))
+        courses = await self._asker.traces([spot])
+        shifts = [hop - spot.hop for it in courses for hop, a in it.hops.items() if a == far]
+        return {each.at(each.hop + [*shifts, 0][0]): address for each, address in flow.items()}
 
     async def _stays_up(self, failure: Failure, flow: dict[Spot, Address]) -> bool:
         until = self._prober.now + HOLDS_S[min(failure.flaps, len(HOLDS_S) - 1)]

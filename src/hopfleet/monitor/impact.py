@@ -7,7 +7,7 @@ import numpy as np
 
 from hopfleet.maps import index as ix
 from hopfleet.maps.arcs import rows_under
-from hopfleet.maps.arrays import Array, distinct
+from hopfleet.maps.arrays import NONE, Array, distinct
 from hopfleet.maps.inference.listed import listed
 from hopfleet.maps.inference.walk import WIDTH, chunks
 from hopfleet.maps.paths import infer
@@ -46,15 +46,22 @@ class Impact:
         weights = self.sizes[self._class[ix.low(self._key)]] / (each * len(baseline.origin))
         self.share = np.bincount(ix.high(self._key), weights, len(baseline.router))  # by address
 
+    def pairs_across(self, address: int, senders: Sequence[int], most: int) -> list[Spot]:
+        """Some from these of the job's vantages whose paths list it. Their flows may miss it."""
+        baseline, pairs = self._baseline, self._through(np.array([address]))
+        pairs = pairs[np.isin(baseline.sender[self._vantage[pairs]], senders)]
+        pairs = pairs[baseline.target[self._class[pairs]] != NONE]
+        drawn = pairs[baseline.flows.random.sample(range(len(pairs)), min(most, len(pairs)))]
+        spots = [Spot(self._vantage.item(each), self._class.item(each), 0, 0) for each in drawn]
+        return [each.at(baseline.listed(each)[address]) for each in spots]
+
     def across(self, wires: Collection[tuple[int, int]], seen: Sequence[Spot]) -> Touched:
         """Of each (upstream router, far address). The sample may miss what was `seen` there."""
-
-        def through(addresses: Array) -> Array:
-            return ix.low(self._key[rows_under(self._key, addresses)[1]])
-
         router = self._baseline.router
         crossing = [
-            np.intersect1d(through(np.flatnonzero(router == upstream)), through(np.array([far])))
+            np.intersect1d(
+                self._through(np.flatnonzero(router == upstream)), self._through(np.array([far]))
+            )
             for upstream, far in wires
         ]
         pairs = distinct(np.concatenate(crossing))
@@ -63,3 +70,6 @@ class Impact:
         paths = max(self._scale * self.sizes[self._class[pairs]].sum(), self.sizes[classes].sum())
         prefixes = self.sizes[np.union1d(self._class[pairs], classes)].sum()
         return Touched(int(paths), len(np.union1d(self._vantage[pairs], vantages)), int(prefixes))
+
+    def _through(self, addresses: Array) -> Array:
+        return ix.low(self._key[rows_under(self._key, addresses)[1]])

@@ -23,7 +23,8 @@ from hopfleet.monitor.wires import Wires
 PERIOD_S, BUSY_PERIOD_S = 55.0, 15.0
 BUSIEST, BUSY_SHARE = 0.1, 0.01  # of the wires, and of all paths: either makes a wire busy
 MOST_CHECKS = 256  # at once
-TRACED = 3  # of a wire's flows
+FIRST_WITNESSES, TRACED = 2, 3  # of a wire's flows: those asked ahead of the rest, and traced
+RESTORED_AT_ONCE = 20
 # New flows that look for a wire: at first, and before it is named, for each branch at its hop.
 FIRST_FLOWS, FLOWS_PER_BRANCH, MOST_FLOWS = 6, 8, 128
 
@@ -46,10 +47,10 @@ class Links:
         self._prober, self._asker, self._wires, self._suspect = gate.prober, asker, wires, suspect
         self.failures = Failures(gate.prober, asker, wires, impact, emit, self._revive_all)
         self._crossings = Crossings(gate.prober, asker, wires)
-        self._share = impact.share[wires.far]
+        self._impact, self._share = impact, impact.share[wires.far]
         self._turnstile = Turnstile(gate.prober.tasks, MOST_CHECKS)
         self._checks: dict[int, Task[None]] = {}
-        self._moved: dict[int, list[Spot]] = {}  # the flows that last crossed, if not the map's
+        self._lapsed: dict[int, set[Spot]] = {}  # witnesses that left while it still worked
         self._lost: dict[int, Loss] = {}
         self.sentinels = it = Sentinels(gate, "sentinel", 2 * len(wires), self._alarm)
         it.expected[:], it.by_router[len(wires) :] = np.append(wires.far, wires.near), True
@@ -108,15 +109,24 @@ class Links:
         if not own.hop or await crossings.among(wire, asker.present([own])):
             self.sentinels.normal_at[self._rows(wire)] = began
             return None
-        standing = asker.present([own, *self._moved.get(wire, wires.spots(wire))])
-        found = await crossings.among(wire, asker.present([*standing, *wires.spots(wire)]))
+        standing = asker.present([own, *self._standing(wire)])
+        others = [each for each in asker.present([*standing, *wires.spots(wire)]) if each != own]
+        found = await crossings.among(wire, tried := others[:FIRST_WITNESSES])
+        found = found or await crossings.among(wire, (tried := others)[FIRST_WITNESSES:])
         courses = [] if found else await asker.traces(self._best_known(wire, standing)[:TRACED])
         shifted = [it.spot.at(hop) for it in courses for hop, a in it.hops.items() if a == far]
         found = found or await crossings.among(wire, shifted)
-        found = found or await crossings.of_new_flows(wire, standing, FIRST_FLOWS)
+        if not found:
+            pairs = standing or self._impact.pairs_across(
+                wires.far.item(wire), self._prober.alive, FIRST_FLOWS
+            )
+            found = await crossings.of_new_flows(wire, pairs, FIRST_FLOWS)
         if found := found or await crossings.sighted(wire):
-            self._move(wire, found, began)
+            self._move(wire, found[0], began)
             if own not in found and own in standing:
+                self._lapsed[wire] = {*self._lapsed.get(wire, ()), own, *tried} & {
+                    *wires.spots(wire)
+                } - {*found}
                 self._suspect(own, far)
             return None
         heard = await asker.without_outages(courses)
@@ -126,12 +136,12 @@ class Links:
         spots = [each for each in standing if each.vantage not in deaf] or [heard[0].spot]
         return Loss(wires, wire, self._normal_at(wire), seen_at, spots, heard)
 
-    def _move(self, wire: int, spots: list[Spot], crossed_at: float) -> None:
-        far, self._moved[wire] = spots[0], spots
-        self.sentinels.spot[wire] = far
-        self.sentinels.spot[wire + len(self._wires)] = far.at(
-            far.hop - 1 - self._wires.gap.item(wire)
-        )
+    def _standing(self, wire: int) -> list[Spot]:
+        return [each for each in self._wires.spots(wire) if each not in self._lapsed.get(wire, ())]
+
+    def _move(self, wire: int, far: Spot, crossed_at: float) -> None:
+        near = far.at(far.hop - 1 - self._wires.gap.item(wire))
+        self.sentinels.spot[[wire, wire + len(self._wires)]] = [far, near]
         self.sentinels.normal_at[self._rows(wire)] = crossed_at
 
     async def _follow(self, loss: Loss) -> None:
@@ -181,7 +191,7 @@ class Links:
         is_own = wires.baseline.index.addresses.inventory[loss.far] != NONE
         is_transit = len(loss.origins) > 1
         if not loss.is_cut:
-            if not (is_transit or loss.is_bypassed):
+            if not (loss.is_bypassed or (is_transit and not loss.may_be_crossed)):
                 return False
         elif not (loss.is_the_end and (is_transit or is_own)):
             await self._prober.until(loss.first_seen + CONVERGENCE_S)
@@ -216,18 +226,25 @@ class Links:
 
     def _refute(self, loss: Loss, crossing: list[Spot]) -> None:
         if crossing and self._stands(loss):
-            self._move(loss.wire, crossing, self._prober.now)
+            self._move(loss.wire, crossing[0], self._prober.now)
             self._revive(loss)
 
     def _revive(self, loss: Loss) -> None:
         if self._stands(loss):
             del self._lost[loss.wire]
-            self._moved.pop(loss.wire, None)
             self.sentinels.begin(np.array(self._rows(loss.wire)))
 
     def _revive_all(self, failure: Failure) -> None:
         for loss in failure.losses:
             self._revive(loss)
+        self._prober.tasks.spawn(self._restore_witnesses(failure))
+
+    async def _restore_witnesses(self, failure: Failure) -> None:
+        listed = self._wires.baseline.listed
+        for n, spots in enumerate(list(filter(None, self._lapsed.values()))):
+            spots -= {each for each in spots if self.failures.lies_on(failure, listed(each))}
+            if n % RESTORED_AT_ONCE == 0:
+                await self._prober.sleep(0)
 
     def _best_known(self, wire: int, spots: list[Spot]) -> list[Spot]:
         """First, each vantage's flow of which the round has measured both ends, and the most."""

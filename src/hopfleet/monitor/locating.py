@@ -70,6 +70,17 @@ class Loss:
         )
 
     @property
+    def may_be_crossed(self) -> bool:
+        """Its far end still answers, after what may be a new address of its near router."""
+        return not self.wires.is_shared[self.wire] and all(
+            any(
+                id == self.far and it.ids.get(hop - 1 - self.gap) == NONE
+                for hop, id in it.ids.items()
+            )
+            for it in self.courses
+        )
+
+    @property
     def relief(self) -> tuple[Address, Address] | None:
         """A link that the map lacks, by which all its flows now take a shorter way."""
         gains = [each.hops_gained(self.far) for each in self.courses]
