@@ -6,6 +6,7 @@ import pytest
 from hopfleet.maps.answers import Hop
 from hopfleet.maps.paths import routes
 from tests.maps.test_branches import measure
+from tests.maps.test_false_branches import graft
 from tests.support.maps import Sketch, path_of
 
 SHORT, LONG = [2, 3, None, 6, 7], [2, 20, 3, None, 6, 7]
@@ -51,20 +52,24 @@ def test_a_silence_that_only_a_shortcut_puts_there_is_unknown(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("own", "path"),
+    ("is_tail", "own", "path"),
     [
-        ({}, "1 2 3 * 6 7"),
-        ({4: None, 5: None}, "1 2 3 ? 6 7"),
-        ({2: 2, 4: None}, "1 2! 3 ? 6 7"),
-        ({3: 3, 4: None}, "1 2 3! * 6 7"),
-        ({6: 7, 4: None}, "1 2 3 * 6 7!"),
+        (False, {4: None}, "1 2 3 * 6 7"),
+        (False, {4: None, 5: None}, "1 2 3 ? 6 7"),
+        (True, {}, "1 2 3 * 6 8"),
+        (True, {4: None}, "1 2 3 ? 6 8"),
+        (True, {2: 2, 4: None}, "1 2! 3 ? 6 8"),
+        (True, {3: 3, 4: None}, "1 2 3! * 6 8"),
+        (True, {6: 8, 4: None}, "1 2 3 * 6 8!"),
     ],
 )
-def test_another_prefixs_silence_does_not_explain_a_pairs_unanswered_probe(tmp_path, own, path):
-    """The pair's true way may be shorter, and its probe past the end."""
+def test_a_pairs_probe_that_may_be_past_its_end_proves_no_silence(tmp_path, is_tail, own, path):
+    """Its true way may be shorter than that of the prefix toward which the silence was met."""
     sketch = Sketch()
     measure(sketch, 0, [1, *SHORT])
     sketch.add("members", 1, 0)
+    if is_tail:
+        graft(sketch, 1, 0, [6, 8])
     for hop, address in own.items():
         sketch.hop(0, 1, hop, address, flow=hop)
     assert path_of(sketch.build(tmp_path), 0, 1) == path

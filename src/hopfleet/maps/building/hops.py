@@ -206,7 +206,7 @@ def _misses(keys: Array, flows: Array, answered: Array) -> Array:
     return silent
 
 
-def _dead_ends(keys: Array, flows: Array, is_sampled: Array) -> Array:
+def _dead_ends(keys: Array, flows: Array) -> Array:
     """Of reply keys in order. Only Time Exceeded shows that a path goes on: a late Unreachable may
     have been the answer to the nearer probe too."""
     place = flows >> np.uint64(8) << np.uint64(8) | ix.hop_of(keys).astype(np.uint64)
@@ -218,10 +218,6 @@ def _dead_ends(keys: Array, flows: Array, is_sampled: Array) -> Array:
     expired = np.append(keys[is_expired], -1)
     far = expired[search(expired[:-1], keys[unheard] + (FAR_BEYOND << 8) & ~0xFF)]
     goes_on |= far >> 16 == keys[unheard] >> 16
-    # The sample asks each hop by flows of its own, until it has met every branch.
-    after = expired[search(expired[:-1], keys[unheard])]
-    is_passed = (after >> 16 == keys[unheard] >> 16) & (after >> 8 > keys[unheard] >> 8)
-    goes_on |= is_sampled[unheard] & is_passed
     starts = run_starts(keys[unheard])
     dead: Array = keys[unheard[starts[np.add.reduceat(goes_on, starts) == 0]]]
     return dead
@@ -329,7 +325,7 @@ def _write_part(
         ),
         expired=heard.expired[mapped],
         misses=_misses(key[mapping], heard.flow[mapping], answered[mapping]),
-        dead_ends=_dead_ends(key[current], heard.flow[current], purpose[current] == Purpose.SAMPLE),
+        dead_ends=_dead_ends(key[current], heard.flow[current]),
         arrivals=distinct(ix.pair_key(prefix[arrived], vantage[arrived])),
         sightings=sightings,
         habits=habits,

@@ -35,11 +35,8 @@ def find_merges(links: ix.Links, replies: ix.Replies) -> ix.Merges:
         for interfaces in layer:
             rivals.remove(interfaces)
             branches = _follow(interfaces, before) & wavering
-            found = (
-                _follow(branches, balancers)
-                if branches
-                else set.intersection(*(before[k] for k in interfaces))
-            )
+            forks = {each for a, b in permutations(interfaces, 2) for each in before[a] & before[b]}
+            found = _follow(branches, balancers) if branches else forks
             balancers |= dict.fromkeys(interfaces, found)
             rows += [(each, *pair) for each in found for pair in permutations(interfaces, 2)]
     starts, ends, others = np.array(sorted(rows), np.int32).reshape(-1, 3).T

@@ -148,6 +148,16 @@ static Columns disputed(const Listing *path) {
     return found;
 }
 
+/* The columns at which the path has a router, and the pair's flows may have ended. */
+static Columns unheard(const Listing *path) {
+    Columns found = 0;
+    ROWS(row, results_of(&path->p->ix->dead_ends_key, path->p->vantage, path->p->own)) {
+        int column = hop_of(at(&path->p->ix->dead_ends_key, row)) - 1;
+        if (path->cells->at[column] >= 0) found |= just(column);
+    }
+    return found;
+}
+
 typedef struct {
     Columns met, placed, doubted;
 } Silences;
@@ -176,17 +186,18 @@ static Silences judge_silences(const Listing *path, const Results results[3]) {
        as nearer ones fit the path. */
     Columns first = ~in_later_turns(path, results, path->p->own);
     Columns sure = first & (own->placed | (likely_silences(own, fitting) & inner));
+    /* The pair's unanswered probe would seem to prove a silence, though its flow may have ended.
+       Its tree vouches for one only if no listed router went unheard too, and its base never. */
+    Columns unreached = from_on(run_at(path->cells, furthest_hop(own->heard)).stop);
     Columns against = astray(path, own->heard);
+    if (dead && (path->p->tree == path->p->own || unheard(path) & unreached))
+        against |= dead & unreached;
+    sure &= ~(dead & unreached);
     Columns later = in_later_turns(path, results, path->p->tree);
     sure |= (tree->placed | (tree->missed & inner)) & ~(against | later);
-    against |= astray(path, tree->heard) | answered;
+    against |= astray(path, tree->heard) | answered | (dead & unreached);
     later = in_later_turns(path, results, path->p->base);
     sure |= (base->placed | (base->missed & inner)) & ~(against | grafted | later);
-
-    /* The pair's unanswered probe would seem to prove a silence, so its own replies must show that
-       its flows get that far. */
-    int reached = furthest_hop(own->heard);
-    sure &= ~dead | span(0, run_at(path->cells, reached).stop);
 
     Columns doubted = silent & ~sure;
     if (doubted && !is_shifted(path, tree->heard) && !is_shifted(path, base->heard))
