@@ -24,3 +24,13 @@ def test_so_they_do_where_an_origin_has_one_prefix(tmp_path):
         drawing.link(f"core x{n} y{n} edge{n}").set(f"edge{n}", silent=True)
     network = drawing.network()
     assert Round(network, network.job(), tmp_path).score.paths.accuracy.share == 1
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_the_shorter_branchs_end_is_no_stop_if_targets_answer_as_close_behind_both(tmp_path, seed):
+    drawing = Drawing(4, seed=seed).sites("core agg near edge", 1, targets=60)
+    drawing.link("near far edge").widen("near edge", 3)
+    network = drawing.set("edge", silent=True).set("near far", port_reply=True).network()
+    batches = Round(network, network.job(), tmp_path, seed=seed).check_promises().run.batches
+    assert sum(len(batch.get("ends", ())) for batch in batches) == 60
+    assert not any(len(batch.get("outdated", ())) for batch in batches)

@@ -51,6 +51,8 @@ class Context:
     unread_loops: dict[Hashable, Future[WayBack | None]] = field(default_factory=dict)
     # By an address in a loop that no flow entered sooner: all that they met, by hops from the turn.
     first_turns: dict[Address, set[tuple[int, Address | None]]] = field(default_factory=dict)
+    # By a last hop with silent routers after it: the prefixes that answer, and from how far.
+    hidden_hosts: dict[Address, dict[int, int]] = field(default_factory=dict)
     firewalls: set[Address] = field(default_factory=set)  # that refuse from another address
     passers: set[int] = field(default_factory=set)  # vantages that have got past others' stops
     reviewed: set[int] = field(default_factory=set)  # keys of blocks and of last hops that are done

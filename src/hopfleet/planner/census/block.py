@@ -93,10 +93,11 @@ class Block:
         """Until none can be revised any more."""
         inquiries = -1
         while inquiries < self._inquiries:  # each new end may call for all of this again
-            inquiries = self._inquiries
-            self._call_witnesses()
-            self._work.start(self._retry_failures())
-            await self._work.finish()
+            while inquiries < self._inquiries:
+                inquiries = self._inquiries
+                self._call_witnesses()
+                self._work.start(self._retry_failures())
+                await self._work.finish()
             self._views.fall_quiet()
             await self._sweep(self._second_looks.young)
         for view, trace in self._review.open.values():
@@ -150,17 +151,21 @@ class Block:
             self._work.start(self._pass_stop(case))
 
     async def _pass_stop(self, case: Case) -> None:
-        """Trace again from a vantage that gets further. Most may be stopped there once more."""
+        """Trace again from a vantage that gets further."""
         if stopped := await self._stops.find(case):
             for stop in filter(None, {end.last_hop for end in case.ends.values()}):
                 self.precedents.forget(stop)
             self._further |= stopped
-            await self._trace_all(sorted(stopped))
+            self.recall(sorted(stopped))
         self._call_witnesses()
 
     def recall(self, prefixes: list[int]) -> None:
+        async def work() -> None:
+            await self._trace_all(prefixes)
+            self._call_witnesses()
+
         if prefixes:
-            self._work.start(self._trace_all(prefixes))
+            self._work.start(work())
 
     async def _retry_failures(self) -> None:
         """Dead space looks like an outage, until that ends. In a block without any last hop, a few
@@ -245,7 +250,7 @@ class Block:
         view, trace, end, _ = model.opinion
         view.learn(trace)
         self._followers.add(prefix, model, since, rival)
-        self._stops.take(prefix, end, is_certain=model.verdict.basis is Basis.QUOTED)
+        self._stops.take(prefix, end, trace.gap, is_certain=model.verdict.basis is Basis.QUOTED)
         self._save(view, prefix, model.verdict)
         self._count_traced(prefix)
 
@@ -266,7 +271,7 @@ class Block:
                 prefix, Verdict(End(Ending.INCONCLUSIVE, None, 0, view.vantage))
             )
         self._context.routed[self._prefixes[0]] = prefix
-        self._stops.take(prefix, end, is_certain=opinion.is_certain)
+        self._stops.take(prefix, end, trace.gap, is_certain=opinion.is_certain)
         if trace.turn or trace.is_open():
             self._review.open[prefix] = view, trace
         # The prober books a retry by the router before it, and compares it with the last result.

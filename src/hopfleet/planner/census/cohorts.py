@@ -96,7 +96,8 @@ class Cohorts:
 
     async def _ask_spared(self) -> None:
         """Give second opinions after all, where their sample has spoken against a router."""
-        rivals, reached = Rivals(self._context, self._views), defaultdict[int, list[_Cohort]](list)
+        rivals = Rivals(self._context, self._views.of)
+        reached = defaultdict[int, list[_Cohort]](list)
         for cohort in self._cohorts:
             if len(cohort.models) == 1 and cohort.models[0].opinion.trace.arrival:
                 reached[id(cohort.models[0].record)].append(cohort)
@@ -104,11 +105,18 @@ class Cohorts:
         async def check(cohort: _Cohort) -> None:
             [model] = cohort.models
             controls = [
-                (self._prefixes[row], each.models[0].opinion.trace)
+                (self._prefixes[row], each.models[0].opinion.trace.gap)
                 for each in reached[id(model.record)]
                 for row in np.flatnonzero(self._first == each.number)
             ]
-            if model.record.is_refuted or not await rivals.are_level(model.opinion, controls):
+            address, flows = (
+                model.opinion.address,
+                min(len(controls), constants.RAREST_BRANCH_TRIES),
+            )
+            tests = (
+                rivals.is_level(address, k, controls, flows) for k in model.record.rivals.values()
+            )
+            if model.record.is_refuted or not all(await self._tasks.gather(tests)):
                 rows = np.flatnonzero(self._is_spared & (self._first == cohort.number)).tolist()
                 await self._tasks.each(rows, ask, min(len(rows), constants.WIDEST_WINDOW))
 

@@ -6,7 +6,7 @@ silent one. So the number of vantages says nothing, and only what shows an order
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Container, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from enum import IntEnum, auto
@@ -20,6 +20,7 @@ from hopfleet.planner.allowance import Allowance
 from hopfleet.planner.blocks import ALLOCATION_BITS
 from hopfleet.planner.census.asker import Context, Unheard
 from hopfleet.planner.census.opinions import Opinion
+from hopfleet.planner.census.rivals import Rivals
 from hopfleet.planner.census.trace import Trace
 from hopfleet.planner.census.view import Lengths, View
 from hopfleet.planner.census.views import Views
@@ -74,11 +75,14 @@ class Stops:
         self._silences: defaultdict[tuple[int, Address, int], float] = defaultdict(float)
         self._stopped: dict[int, tuple[End, ...]] = {}  # by prefix, the ends that were set aside
         self._witnesses: dict[int, View] = {}
+        self._rivals = Rivals(context, views.apart)
         # How much longer a witness's paths are than those of a vantage that has found ends.
         self._longer: defaultdict[tuple[int, int], Lengths] = defaultdict(Lengths)
         self._share = max(allowance.each // constants.WITNESS_PROBES, 1)  # of a prefix
 
-    def take(self, prefix: int, end: End, *, is_certain: bool = False) -> None:
+    def take(self, prefix: int, end: End, gap: int = 0, *, is_certain: bool = False) -> None:
+        if end.last_hop and gap > 1:
+            self._context.hidden_hosts.setdefault(end.last_hop, {})[prefix] = gap
         if (address := end.last_hop) and is_certain:
             self._served.add(address)
             self._served_routers.add(self._context.router(address))
@@ -125,6 +129,7 @@ class Stops:
             case.lacks_witnesses = context.await_others(case.ends, case.witnesses | case.vantages)
         for prefix in found.keys() & case.ends.keys() if found else ():
             self._stopped[prefix] = *self._stopped.get(prefix, ()), case.ends[prefix]
+            case.new.pop(prefix, None)
         case.is_on = False
         return found
 
@@ -157,14 +162,14 @@ class Stops:
                     case.witnesses.discard(view.vantage)
                 return
             self._on_heard([other], end)
-            is_reached = other.trace.arrival is not None and end.ending is not Ending.REACHED
+            is_reached = _is_reached(other, end)
             if other.address == end.last_hop:
                 found.update({prefix: other.end} if is_reached else {})
             elif is_reached or other.address not in case.heard:
                 case.heard.add(other.address)
                 if is_reached or await self._is_furthest(prefix, end, other):
                     self._set_aside(end, other)
-                    beyond = beyond or other.end
+                    found[prefix] = beyond = other.end
 
         # Refusals often have a tight limit of their own.
         silent = sum(ends[prefix].ending <= Ending.REACHED for prefix in allowed)
@@ -173,7 +178,25 @@ class Stops:
         await context.prober.tasks.each(asks, ask, min(len(asks), constants.WITNESSES_AT_ONCE))
         if beyond:
             case.witnesses, case.heard = set(), set()
-            return dict.fromkeys(case.ends, beyond) | found
+            found |= await self._follow(case, beyond, found.keys())
+        return found
+
+    async def _follow(self, case: Case, beyond: End, done: Container[int]) -> dict[int, End]:
+        """Have a witness that has got further try the other prefixes. Where it is stopped too,
+        the end stands until further witnesses have tried."""
+        view, found = self._witness(beyond.vantage), dict[int, End]()
+
+        async def ask(prefix: int) -> None:
+            other = await self._hear(view, prefix, end := ends[prefix])
+            if case.ends.get(prefix) is not end:
+                return
+            if not other or other.address != end.last_hop or _is_reached(other, end):
+                found[prefix] = other.end if other else beyond
+            elif len(stops := self._stopped.get(prefix, ())) < constants.STOPS_IN_A_ROW:
+                self._stopped[prefix], case.new[prefix], self._due[case] = (*stops, end), end, None
+
+        ends = {prefix: end for prefix, end in case.ends.items() if prefix not in done}
+        await self._context.prober.tasks.each(ends, ask, min(len(ends), constants.WIDEST_WINDOW))
         return found
 
     def _earn(self, case: Case) -> int:
@@ -226,9 +249,14 @@ class Stops:
     async def _is_furthest(self, prefix: int, end: End, other: Opinion) -> bool:
         """Two routers before a silent one each lie on some way to the other. So a witness must
         also get past the prefix's first stop, or their addresses would take turns."""
-        for each in end, *self._stopped.get(prefix, ())[:1]:
-            if not await self._lies_before(prefix, each, other):
-                return False
+        firsts = self._stopped.get(prefix, ())[:1]
+        for stop, each in {k.last_hop: k for k in (*firsts, end)}.items():
+            if stop and (stop, other.address) not in self._beaten:
+                hosts = list(self._context.hidden_hosts.get(stop, {}).items())
+                if not await self._lies_before(prefix, each, other):
+                    return False
+                if await self._rivals.is_level(stop, other.end, hosts, constants.MOST_TRIES):
+                    return False
         return True
 
     async def _lies_before(self, prefix: int, end: End, other: Opinion) -> bool:
@@ -306,6 +334,10 @@ class Stops:
             if not await self._context.vantages.recovers(trace.flow):
                 break
         return None
+
+
+def _is_reached(other: Opinion, end: End) -> bool:
+    return other.trace.arrival is not None and end.ending is not Ending.REACHED
 
 
 async def _meet_silences(view: View, trace: Trace) -> None:

@@ -76,6 +76,11 @@ class Trace(trace.Trace):
         self.long_looks += len(hops) >= LONG_LOOK
 
     @property
+    def gap(self) -> int:
+        """The hops from its top router to the destination, if that has answered."""
+        return distance(self.arrival) - self.top if self.arrival else 0
+
+    @property
     def looped(self) -> set[Address]:
         """The addresses that name a router of its loop, if it has one."""
         later = (a for hop, a in self.routers.items() if self.turn and hop >= self.turn[0])
