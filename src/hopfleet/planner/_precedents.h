@@ -43,8 +43,8 @@ static const Outlook *with_last(const Outlook *usual, Node *node, PyObject *last
     static Outlook moved;
     static ARRAY(Way) ways;
     PyObject *links = trust && usual->width ? PyDict_GetItem(last, node) : NULL;
-    if (!links) return usual;
-    Py_ssize_t steps = PyList_GET_SIZE(links);
+    Py_ssize_t steps = links ? PyList_GET_SIZE(links) : 0;
+    if (!steps) return usual;
     ways.count = moved.likely = 0;
     for (int i = 0; i < usual->width; i++) {
         Way way = usual->ways[i];

@@ -26,7 +26,7 @@ async def ask_for_faces(tracer: Tracer, tree: Tree, prefixes: int) -> None:
         _view(tracer, tree, link, FIRST_VIEWERS - met.bit_count())
         for link, met, passing in _ways_in(tree)
         if met.bit_count() < FIRST_VIEWERS and passing & ~met
-        if not (tree.last and tree.last.is_faceless(tree.next[link.near.node]))
+        if not (tracer.last_graph and tracer.last_graph.is_faceless(link.far))
     )
     ways = [way for way in _ways_in(tree) if len(way[0].far.node.interfaces) > 1]
     faced = {k.far.node for k, *_ in ways if len(k.arc.interfaces) > 1 or k.far.node.is_shared}

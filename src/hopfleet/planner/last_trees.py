@@ -1,134 +1,81 @@
-"""The last map's trees, as forecasts of this round's. They only ever choose among links that this
-round has proved, and say which of them are still to be found."""
+"""A tree of the last map, as the forecast of this round's. It only ever chooses among links that
+this round has proved, and says which branches are still to be found."""
 
-from dataclasses import dataclass
+from collections.abc import Iterable
 
 import numpy as np
 
-from hopfleet.core.addresses import Address
-from hopfleet.core.tasks import Task
 from hopfleet.maps import index as ix
-from hopfleet.maps.arcs import arcs_between, gap_of, near_of
+from hopfleet.maps.arcs import arcs_between, near_of, rows_under
 from hopfleet.maps.arrays import NONE, Array, distinct
-from hopfleet.planner import constants
 from hopfleet.planner.graph import Arc, Graph, Link, Node
-from hopfleet.planner.last_map import LastMap
+from hopfleet.planner.last_graph import LastGraph, OldArc
 
-MOST_TRUST = 0.95  # as much as a cold round's precedents get where they all agree
-
-
-@dataclass(slots=True, eq=False)
-class _OldArc:
-    nears: tuple[Address, ...]
-    fars: tuple[Address, ...]
-    gap: int
-    has_faces: bool  # its far router
-    link: Link | None = None  # one of this round's
-
-    def near(self, graph: Graph) -> Node | None:
-        """Its near router, if that has answered in this round."""
-        interfaces = graph.interfaces
-        links = (k for far in self.fars if far in interfaces for k in interfaces[far].before)
-        for link in links:
-            if link.between == (None,) * self.gap and link.near.address in self.nears:
-                self.link = link
-                return link.near.node
-        return next((interfaces[k].node for k in self.nears if k in interfaces), None)
+# The share of a walk's doubt that a last tree takes away, once replies have borne it out.
+MOST_TRUST = 0.8
 
 
 class LastTree:
-    def __init__(self, graph: Graph, arcs: list[_OldArc], version: int) -> None:
-        self._graph, self._arcs, self._version = graph, arcs, version
-        self._steps: dict[Node, list[_OldArc]] = {}
+    def __init__(self, graph: Graph, arcs: list[OldArc]) -> None:
         self.links: dict[Node, list[Link]] = {}  # one for each of a router's steps
+        self.trust = 0.0
+        self._graph, self._arcs = graph, arcs
+        self._steps: dict[Node, list[OldArc]] = {}
         self._held = self._tried = 0
-        self.trust = 0.0  # the chance that a router still takes its steps
         self.refresh()
-
-    def compare(self, link: Link) -> None:
-        """With a step that the new tree has measured."""
-        self._tried += 1
-        self._held += any(k.arc is link.arc for k in self.links.get(link.near.node, ()))
-        self.trust = min(self._held / (self._tried + 1), MOST_TRUST)
 
     def refresh(self) -> None:
         """Take in the links and identities that the graph has gained."""
-        steps, links = self._steps, self.links
-        steps.clear()
-        links.clear()
+        self._steps, self.links = {}, {}
         for arc in self._arcs:
             if node := arc.link.near.node if arc.link else arc.near(self._graph):
-                steps.setdefault(node, []).append(arc)
+                self._steps.setdefault(node, []).append(arc)
                 if arc.link:
-                    links.setdefault(node, []).append(arc.link)
+                    self.links.setdefault(node, []).append(arc.link)
 
-    def lacking(self, arcs: list[Arc]) -> set[Address] | None:
-        """The next hops that it had beside these of one router. None where it is no guide: it
-        lacked one of these, or it is the router's turn to be searched anew."""
-        node = arcs[0].near
-        if not (node.key + self._version) % constants.ROTATION:
-            return None
-        had = {far for arc in self._steps.get(node, ()) for far in arc.fars}
-        has = {far.address for arc in arcs if arc.far.before for far in arc.interfaces}
-        return had - has if has <= had else None
+    def compare(self, link: Link) -> None:
+        """With a step that the new tree has measured."""
+        if links := self.links.get(link.near.node):
+            self._tried += 1
+            self._held += any(k.arc is link.arc or k.arc in link.arc.twins for k in links)
+            self.trust = min(self._held / (self._tried + 1), MOST_TRUST)
 
-    def is_faceless(self, arcs: list[Arc]) -> bool:
-        """Whether it is a guide to these steps of one router, and none led to faces."""
-        steps = self._steps.get(arcs[0].near, ())
-        return self.lacking(arcs) is not None and not any(each.has_faces for each in steps)
+    def had(self, arc: Arc) -> bool:
+        fars = {far.address for far in arc.interfaces}
+        return not all(fars.isdisjoint(old.fars) for old in self._steps.get(arc.near, ()))
+
+    def lacking(self, node: Node, arcs: Iterable[Arc]) -> list[OldArc]:
+        """The steps that it had beside these, where it had a fork."""
+        if len(olds := self._steps.get(node, ())) < 2:
+            return []
+        ways = {(far.address, len(arc.between)) for arc in arcs for far in arc.interfaces}
+        return [old for old in olds if ways.isdisjoint((far, old.gap) for far in old.fars)]
 
 
-class LastTrees:
-    def __init__(self, last: LastMap, graph: Graph, linked: Task[None]) -> None:
-        self._linked = linked
-        self._last, self._index, self._graph = last, last.map.index, graph
-        self._known: dict[int, _OldArc] = {}
-        links = self._index.links
-        rows = np.flatnonzero((links.doubt == 0) & (len(self._index.arcs.key) > 0))
-        arcs = arcs_between(self._index, links.near[rows], links.far[rows], links.gap[rows])
-        self._links = rows[order := arcs.argsort(kind="stable")]  # by arc
-        self._starts = arcs[order].searchsorted(np.arange(len(self._index.arcs.key) + 1))
+def last_tree(old: LastGraph, prefix: int, *, is_tail: bool) -> LastTree | None:
+    """The ways to a prefix. None if the last round did not finish them, or kept no steps."""
+    index, tree, base = old.last.map.index, old.last.tree(prefix), old.last.base(prefix)
+    if tree == NONE or not (len(index.steps.key) and index.prefixes.finished[tree]):
+        return None
+    arcs = _steps(index, tree)
+    for others in () if is_tail else (_steps(index, base), _heads(index, base)):
+        own, theirs = (near_of(index.arcs.key[each]) for each in (arcs, others))
+        arcs = np.append(arcs, others[~np.isin(theirs, own)])
+    return LastTree(old.graph, [*map(old.arc, arcs.tolist())])
 
-    async def toward(self, prefix: int, *, is_tail: bool) -> LastTree | None:
-        """The way to a prefix. None if the last round did not finish it, or kept no steps."""
-        await self._linked
-        last, index = self._last, self._index
-        tree, base = last.tree(prefix), last.base(prefix)
-        if tree == NONE or not (len(index.steps.key) and index.prefixes.finished[tree]):
-            return None
-        arcs = self._steps(tree)
-        if not is_tail:
-            for others in self._steps(base), self._heads(base):
-                own, theirs = (near_of(index.arcs.key[each]) for each in (arcs, others))
-                arcs = np.append(arcs, others[~np.isin(theirs, own)])
-        known = self._known
-        steps = [known.get(arc) or self._read(arc) for arc in arcs.tolist()]
-        return LastTree(self._graph, steps, last.map.manifest.version)
 
-    def _steps(self, tree: int) -> Array:
-        steps = self._index.steps
-        arcs = steps.arc[slice(*steps.key.searchsorted([tree << 32, tree + 1 << 32]))]
-        return np.compress(arcs != NONE, arcs)
+def _steps(index: ix.Index, tree: int) -> Array:
+    arcs = index.steps.arc[rows_under(index.steps.key, np.array([tree]))[1]]
+    return np.compress(arcs != NONE, arcs)
 
-    def _heads(self, tree: int) -> Array:
-        joins, heads = self._index.crossings, self._index.approaches
-        rows = joins.approach[slice(*joins.key.searchsorted([tree << 32, tree + 1 << 32]))]
-        parts = [rows[:0]]
-        while len(rows := rows[rows != NONE]):
-            parts.append(rows)
-            rows = heads.previous[rows]
-        rows = np.concatenate(parts)
-        arcs = arcs_between(self._index, heads.near[rows], ix.low(heads.key[rows]), heads.gap[rows])
-        return distinct(arcs[arcs != NONE])
 
-    def _read(self, arc: int) -> _OldArc:
-        index, addresses = self._index, self._last.addresses
-        rows = self._links[self._starts[arc] : self._starts[arc + 1]]
-        nears, fars = (dict.fromkeys(k[rows].tolist()) for k in (index.links.near, index.links.far))
-        read = self._known[arc] = _OldArc(
-            tuple([addresses[each] for each in nears]),
-            tuple([addresses[each] for each in fars]),
-            gap_of(index.arcs.key[arc]).item(),
-            any(map(index.nodes.has_faces.item, fars)),
-        )
-        return read
+def _heads(index: ix.Index, tree: int) -> Array:
+    heads = index.approaches
+    rows = index.crossings.approach[rows_under(index.crossings.key, np.array([tree]))[1]]
+    parts = [rows[:0]]
+    while len(rows := rows[rows != NONE]):
+        parts.append(rows)
+        rows = heads.previous[rows]
+    rows = np.concatenate(parts)
+    arcs = arcs_between(index, heads.near[rows], ix.low(heads.key[rows]), heads.gap[rows])
+    return distinct(arcs[arcs != NONE])

@@ -11,8 +11,8 @@ from hopfleet.planner import constants
 from hopfleet.planner.absentees import Absentees
 from hopfleet.planner.backlog import Backlog
 from hopfleet.planner.census import Census
+from hopfleet.planner.last_graph import LastGraph
 from hopfleet.planner.last_map import LastMap
-from hopfleet.planner.last_trees import LastTrees
 from hopfleet.planner.origin import Crew, Origin
 from hopfleet.planner.passages import Passages
 from hopfleet.planner.probing import Row
@@ -48,8 +48,8 @@ class Mapper:
     def recall(self, last: LastMap, job: Job, prefixes: list[int]) -> None:
         """Begin with the last map's links toward these, and let its trees forecast the new ones."""
         tracer = self.tracer
-        linked = tracer.tasks.spawn(Passages(tracer, last, job, prefixes).prove())
-        tracer.last_trees = LastTrees(last, tracer.graph, linked)
+        tracer.relinked = tracer.tasks.spawn(Passages(tracer, last, job, prefixes).prove())
+        tracer.last_graph = LastGraph(last, tracer.graph)
 
     def start(self, blocks: list[list[int]], then: Callable[[list[int]], None]) -> None:
         """`then` hears of each block when its trees are written."""

@@ -4,7 +4,8 @@ These results count like any others: where other routers answer now, their link 
 another answer to the very same probe shows `diff` a reroute.
 """
 
-from collections import defaultdict
+import math
+from collections import defaultdict, deque
 from contextlib import suppress
 from dataclasses import replace
 from itertools import pairwise
@@ -13,95 +14,110 @@ import numpy as np
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.job import Job
-from hopfleet.maps.arrays import NONE, first_rows, hashed, packed
+from hopfleet.maps.arrays import NONE, Array, first_rows, hashed, packed
 from hopfleet.planner.graph import Interface
 from hopfleet.planner.last_map import LastMap
 from hopfleet.planner.probing import Flow, Unsent
 from hopfleet.planner.tracer import Tracer
 
 FLOWS_AT_ONCE = 1_000  # in a shard; each has some 30 probes waiting
-# Trees begin once a while has brought only this share of the last map's links. The rest wait at a
-# few slow routers, or are gone.
-WHILE_S, TRICKLE = 4.0, 0.005
+# Trees begin once a while has brought only a trickle of the last map's links, and this shard has at
+# most a share of its own left. Those wait at a few slow routers.
+WHILE_S, TRICKLE, LEFT = 3, 0.005, 0.2
 
 
 class Passages:
     """Those toward `prefixes`. Other shards prove the rest."""
 
     def __init__(self, tracer: Tracer, last: LastMap, job: Job, prefixes: list[int]) -> None:
-        self._tracer, self._last, self._free_bits = tracer, last, job.targets.free_bits
-        index = last.map.index
-        table = self._table = index.passages
+        self._tracer, self._last, self._prefixes = tracer, last, prefixes
+        self._free_bits, index = job.targets.free_bits, last.map.index
+        self._table = table = index.passages
         is_own = np.isin(last.new_prefixes[table.prefix], prefixes)
         is_own &= last.new_vantages[table.vantage] != NONE
         for ends in table.near, table.far:  # only a walk finds out that one stands for two hops
             is_own &= ~np.isin(ends, index.stand_ins.shown)
-        # A further pair of two routers' addresses may be spared some of its proof, so it goes last.
-        router = index.addresses.router
-        self._is_first = np.zeros(len(is_own), bool)
-        self._is_first[first_rows(hashed(router[table.near], table.far, table.gap))] = True
         self._rows = np.flatnonzero(is_own)
         self._left = len(self._rows)
+        # Only a link from an address ties it to its router. If that needed no proof, it has no
+        # flow, so the one into the address goes a hop further.
+        links = index.links.take((index.links.doubt == 0) & (index.links.gap == 0))
+        self._next = np.full(len(last.addresses), NONE, np.int32)
+        self._next[links.near] = links.far
+        self._next[table.near] = NONE
 
     async def prove(self) -> None:
         """Returns when most are proved, in all shards. The rest go on as `Tracer.pairings`."""
         tracer, proven = self._tracer, self._tracer.proving.proven
-        tracer.pairings.start(self._prove_all())
-        before = -len(self._is_first)
-        while (
-            len(proven) - before > TRICKLE * len(self._is_first) or self._left > len(self._rows) / 2
-        ):
-            before = len(proven)
-            await tracer.prober.sleep(WHILE_S)
+        tracer.pairings.start(self._resend_all())
+        for vantage in range(len(tracer.graph.vantages) if self._prefixes else 0):
+            tracer.pairings.start(self._meet_gateway(vantage))
+        counts, trickle = deque([-math.inf], WHILE_S + 1), TRICKLE * len(self._table.hop)
+        while len(proven) - counts[0] > trickle or self._left > LEFT * len(self._rows):
+            await tracer.prober.sleep(1)
+            counts.append(len(proven))
 
-    async def _prove_all(self) -> None:
-        table, tracer = self._table, self._tracer
-        order: list[list[int]] = []
-        for is_first in True, False:
-            rows = self._rows[self._is_first[self._rows] == is_first]
-            names = (
-                table.vantage[rows].tolist(),
-                packed(table.target[rows]),
-                table.flow[rows].tolist(),
-            )
-            flows = defaultdict[object, list[int]](list)
-            for row, *name in zip(rows.tolist(), *names, strict=True):
-                flows[tuple(name)].append(row)
-            order += tracer.random.sample([*flows.values()], len(flows))
-        await tracer.tasks.each(order, self._resend, min(len(order), FLOWS_AT_ONCE))
+    async def _meet_gateway(self, vantage: int) -> None:
+        """No link leads to it, so each shard must see for itself where a vantage's paths start."""
+        tracer, graph = self._tracer, self._tracer.graph
+        flow = tracer.flows.steady(vantage, tracer.random.choice(self._prefixes), 0)
+        with suppress(Unsent):
+            if gateway := await tracer.ask(flow, 1, (), "gateway", ("vantage", vantage)):
+                graph.link(graph.vantages[vantage], gateway, ())
+
+    async def _resend_all(self) -> None:
+        """A link by a further way into its router goes last, as it needs no proof of its own once
+        the aliases are confirmed."""
+        table, router = self._table, self._last.map.index.addresses.router
+        is_first = np.isin(self._rows, first_rows(hashed(router[table.near], table.far, table.gap)))
+        flows = self._by_flow(self._rows[is_first]) + self._by_flow(self._rows[~is_first])
+        await self._tracer.tasks.each(flows, self._resend, min(len(flows), FLOWS_AT_ONCE))
+
+    def _by_flow(self, rows: Array) -> list[list[int]]:
+        """In random order. One flow's repeats at a router serve its links in and out."""
+        table, flows = self._table, defaultdict[object, list[int]](list)
+        names = table.vantage[rows].tolist(), packed(table.target[rows]), table.flow[rows].tolist()
+        for row, *name in zip(rows.tolist(), *names, strict=True):
+            flows[tuple(name)].append(row)
+        return self._tracer.random.sample([*flows.values()], len(flows))
 
     async def _resend(self, rows: list[int]) -> None:
-        tracer, table, names = self._tracer, self._table, self._last.addresses
-        expected: dict[int, Address | None] = {}
+        gather, expected = self._tracer.tasks.gather, self._expected(rows)
+        if flow := self._flow(rows[0]):
+            hops = sorted(expected)
+            met = await gather(self._ask(flow, hop, expected[hop]) for hop in hops)
+            flow.recalled = False
+            ends = [(hop, reply) for hop, reply in zip(hops, met, strict=True) if reply]
+            await gather(self._link(flow, *near, *far) for near, far in pairwise(ends))
+        self._left -= len(rows)
+
+    def _expected(self, rows: list[int]) -> dict[int, Address | None]:
+        """By hop. A predecessor may have proved some links already."""
+        table, names, expected = self._table, self._last.addresses, dict[int, Address | None]()
         for row in rows:
             near, far = names[table.near.item(row)], names[table.far.item(row)]
             hop, gap = table.hop.item(row), table.gap.item(row)
-            if (near, far, gap) not in tracer.proving.proven:
+            if (near, far, gap) not in self._tracer.proving.proven:
                 expected |= dict.fromkeys(range(hop - gap, hop)) | {hop - gap - 1: near, hop: far}
-        if flow := self._flow(rows[0]):
-            hops = sorted(expected)
-            met = await tracer.tasks.gather(self._ask(flow, hop, expected[hop]) for hop in hops)
-            flow.recalled = False
-            ends = [(hop, reply) for hop, reply in zip(hops, met, strict=True) if reply]
-            await tracer.tasks.gather(self._link(flow, *a, *b) for a, b in pairwise(ends))
-        self._left -= len(rows)
+                if (after := self._next.item(table.far[row])) != NONE:
+                    expected.setdefault(hop + 1, names[after])
+        return expected
 
     def _flow(self, row: int) -> Flow | None:
         table, last, flows = self._table, self._last, self._tracer.flows
+        vantage = last.new_vantages.item(table.vantage[row])
         prefix, [target] = last.new_prefixes.item(table.prefix[row]), packed(table.target[[row]])
-        flow = flows.of_key(
-            last.new_vantages.item(table.vantage[row]), prefix, table.flow.item(row)
-        )
         # The operator may have chosen another address, and then the old one is off limits.
         differing = int.from_bytes(target) ^ int.from_bytes(flows.address(prefix))
-        is_allowed = differing.bit_length() <= self._free_bits[prefix]
-        return replace(flow, target=target, recalled=True) if is_allowed else None
+        if differing.bit_length() > self._free_bits[prefix]:
+            return None
+        flow = flows.of_key(vantage, prefix, table.flow.item(row))
+        return replace(flow, target=target, recalled=True)
 
     async def _ask(self, flow: Flow, hop: int, expected: Address | None) -> Interface | None:
+        tracer, kin = self._tracer, ("shard", self._tracer.shard)
         with suppress(Unsent):
-            return await self._tracer.ask(
-                flow, hop, [(expected, 1.0)], "passage", ("shard", self._tracer.shard)
-            )
+            return await tracer.ask(flow, hop, [(expected, 1.0)], "passage", kin)
         return None
 
     async def _link(

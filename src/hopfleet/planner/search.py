@@ -13,6 +13,8 @@ from hopfleet.core.tasks import Group
 from hopfleet.planner import constants, effort
 from hopfleet.planner.effort import Aim, flows_due, stopping_point, width
 from hopfleet.planner.graph import THE_TARGET, Arc, Interface, Node, key_of
+from hopfleet.planner.last_branches import find_branches, lacking
+from hopfleet.planner.last_graph import OldArc
 from hopfleet.planner.pairing import bundles, likely_links
 from hopfleet.planner.probing import Flow, Unsent
 from hopfleet.planner.proving import router_of
@@ -39,7 +41,6 @@ class _Tally(Aim):
     passed: int = 0  # flows, whatever they were sent for
     pending: int = 0
     lacks: set[Interface] = field(default_factory=set)  # next hops that it is thought to have
-    recalled: bool = False  # it lacks next hops that it had in the last map
     lacks_since: int = 0  # so many had passed
 
 
@@ -57,6 +58,7 @@ class Search:
         self._tracer, self._tree, self._prefixes = tracer, tree, prefixes
         self._tallies: dict[Node, _Tally] = {}
         self._explained = Counter[int]()  # flows of each vantage
+        self._revisited: set[Node] = set()
         self._judged: set[Arc] = set()
         self._endless = tree.destination.endless
         self._revisions = tree.revisions
@@ -64,7 +66,9 @@ class Search:
 
     async def run(self) -> None:
         tracer, tree = self._tracer, self._tree
-        if any(arc.flows == 1 for arc in tree.fresh):
+        if tree.last:
+            tree.last.refresh()
+        elif any(arc.flows == 1 for arc in tree.fresh):
             await tracer.prober.sleep(constants.IDENTITY_S)
         for _ in range(constants.TRIES):
             self._enrol()
@@ -195,24 +199,20 @@ class Search:
             if arc.far is end or not node.before:
                 continue
             own, stretch = self._keys(arc)
+            is_known = self._recall(arc, own, stretch)
+            if node not in self._revisited and (branches := lacking(tree, node)):
+                self._revisited.add(node)
+                passers = each * tree.passing(node, passing).bit_count()
+                if self._is_worth_finding(branches, arc, passers, claimed):
+                    self._group.start(self._revisit(arc.links[0].near))
             is_new = own not in searched and arc.flows < stopping_point(len(arc.interfaces))
-            if not (is_new or tree.is_particular(node) or self._has_room(node)):
+            if is_known or not (is_new or tree.is_particular(node) or self._has_room(node)):
                 continue  # many trees pass here, and none should wait for it
             worth = 0.0
             if len(node.arcs) > 1:
                 worth = effort.worth_for_paths(
                     tree, arc, each * tree.passing(node, passing).bit_count()
                 )
-            if (lacking := self._lacking(node)) is not None:
-                node.searches += stretch not in searched
-                searched.update((own, stretch))
-                key = lacking and self._tracer.claim(stretch, *sorted(map(key_of, lacking)))
-                if key or (lacking and effort.flows_worth([arc], worth)):
-                    tally = tallies[node] = tallies.get(node) or self._tally(arc.links[0].near)
-                    tally.recalled = True
-                    claimed += [key] if key else []
-                    wanted[node] = None
-                continue
             is_first = is_new or (stretch not in searched and self._flows(node, effort.CARE) >= 1)
             if is_first or effort.flows_worth([arc], worth):
                 tally = tallies[node] = tallies.get(node) or self._tally(arc.links[0].near)
@@ -228,9 +228,34 @@ class Search:
         for node in wanted:
             self._start(tallies[node], is_served=True)
 
-    def _lacking(self, node: Node) -> set[Address] | None:
-        last, arcs = self._tree.last, self._tree.next.get(node)
-        return last.lacking(arcs) if last and arcs else None
+    def _recall(self, arc: Arc, own: int, stretch: int) -> bool:
+        """Count the last round's searches as done. Whether they have served this very tree."""
+        last, tree, searched = self._tracer.last_graph, self._tree, self._tracer.searched
+        if not (last and last.is_resting(arc.near) and (own in searched or last.has_searched(arc))):
+            return False
+        searched.add(own)
+        is_known = tree.last is not None and tree.last.had(arc)
+        if stretch not in searched:
+            *_, end = arc, *(k for k in islice(tree.spine(arc.far), STRETCH - 2) if k.far.before)
+            if is_known or last.has_passed(arc.links[0].near, end.links[0].far):
+                searched.add(stretch)
+                arc.near.searches += 1
+        return is_known
+
+    async def _revisit(self, at: Interface) -> None:
+        await find_branches(self._tracer, self._tree, at)
+        self._enrol()
+
+    def _is_worth_finding(
+        self, lacking: list[OldArc], arc: Arc, prefixes: float, claimed: list[int]
+    ) -> bool:
+        """Each fork is found again by one tree, so that the map can lend it to the others."""
+        price = max([arc.far.price, *(k.link.far.node.price for k in lacking if k.link)])
+        name = self._keys(arc)[price < constants.DEAR]
+        keys = [key for k in lacking if (key := self._tracer.claim(name, key_of(k.fars[0])))]
+        claimed += keys
+        worth = effort.RECALL_WORTH * prefixes * any(each.link for each in lacking)
+        return bool(keys) or worth > max(price**effort.STRETCH_THRIFT, arc.near.price)
 
     def _start(self, tally: _Tally, *, is_served: bool) -> None:
         if not tally.is_running:
@@ -240,7 +265,7 @@ class Search:
     def _look_for(self, arc: Arc, fars: list[Interface]) -> None:
         """Search an arc's near router for those that it is not yet known to lead to."""
         tracer, near = self._tracer, arc.near
-        if self._lacking(near) is not None:
+        if tracer.last_graph and tracer.last_graph.has_searched(arc):
             return
         unpaired = [far for far in fars if not _leads_to(near, far)]
         name = near.own_key, len(near.interfaces)  # a node that was parted is searched anew
@@ -277,9 +302,6 @@ class Search:
         if unpaired := sum([not _leads_to(node, far) for far in tally.lacks]):
             due = tally.lacks_since + flows_needed(width(arcs) + unpaired, effort.MISS / tally.care)
             lacking = max(lacking, due - tally.passed)
-        if tally.recalled and (unmet := len(self._lacking(node) or ())):
-            most = flows_needed(links := width(arcs) + unmet, effort.MISS) / unmet * thrift
-            lacking = max(lacking, min(most - tally.passed, links / unmet))
         return lacking - tally.pending
 
     def _around(self, node: Node) -> list[Node]:

@@ -13,6 +13,9 @@ from hopfleet.planner.proving import router_of
 from hopfleet.planner.tracer import Stage, Tracer
 from hopfleet.planner.tree import Tree
 from hopfleet.planner.walk import Walk
+from hopfleet.planner.walk_plan import PlannedWalk, first_probe, plan_walks
+
+PATIENCE_S = 4.0  # with a walk that others wait to join
 
 
 class Spanning:
@@ -30,7 +33,7 @@ class Spanning:
     ) -> None:
         """Each vantage that gets through becomes one of the tree's doors. `mostly` is resolved when
         only stragglers are left."""
-        tracer, walks = self._tracer, self._walks
+        tracer, tasks, walks = self._tracer, self._tracer.tasks, self._walks
         await tracer.recall(tree)
         tracer.forecast.trees += not tree.doors
         waiting, group = tracer.random.sample(vantages, len(vantages)), Group(tracer.tasks)
@@ -39,6 +42,7 @@ class Spanning:
         waiting.sort(key=lambda vantage: (vantage in alive, vantage == tree.witness))
 
         failed: list[int] = []
+        asked: dict[int, Flow] = {}
         matched_at = ended = 0
 
         async def reach(vantage: int) -> int:
@@ -49,7 +53,8 @@ class Spanning:
                 matched_at = len(tree.doors)
                 self._precedents.match(tree)
             with suppress(Unsent):
-                if not await self._reach(tree, vantage):
+                first = asked.pop(vantage, None)
+                if not await self._reach(tree, first or self._first_flow(tree, vantage)):
                     failed.append(vantage)
             walks.width = min(walks.width + 1, constants.MOST_WALKS)
             walks.leave()
@@ -63,7 +68,22 @@ class Spanning:
             with suppress(Unsent):
                 await self._walk(tree, tracer.flow(tree, vantage, stage=Stage.SPAN), insist=True)
 
-        _fan_out(group, waiting, reach, 1 + len(tree.doors))
+        async def reach_in_turn(walk: PlannedWalk) -> None:
+            asked[walk.vantage] = await self._ask_first(tree, walk)
+            if walk.after:
+                await walk.after.over
+            if walk.joins and walk in awaited:
+                tasks.after(tracer.prober.sleep(PATIENCE_S), tasks.resolve, walk.over, None)
+            await reach(walk.vantage)
+            tasks.resolve(walk.over, None)
+
+        if tree.last and not tree.doors:
+            plan = plan_walks(tracer.graph, tree.last, waiting[::-1])
+            awaited = {walk.after for walk in plan}
+            for walk in plan:
+                group.start(reach_in_turn(walk))
+        else:
+            _fan_out(group, waiting, reach, 1 + len(tree.doors))
         await group.finish()
         # By now the others have shown where paths may end.
         await tracer.tasks.gather(map(insist, failed))
@@ -71,11 +91,26 @@ class Spanning:
         if mostly:
             tracer.tasks.resolve(mostly, None)
 
-    async def _reach(self, tree: Tree, vantage: int) -> bool:
+    async def _ask_first(self, tree: Tree, walk: PlannedWalk) -> Flow:
+        await self._walks.enter(tree.destination.rank)
+        flow = self._first_flow(tree, walk.vantage)
+        assert tree.last
+        if (advice := first_probe(self._tracer, tree.last, walk, tree.destination.doubt)).hop:
+            flow.recalled = True
+            with suppress(Unsent):
+                await self._tracer.ask(flow, advice.hop, advice.footprint, "span")
+            flow.recalled = False
+        self._walks.leave()
+        return flow
+
+    def _first_flow(self, tree: Tree, vantage: int) -> Flow:
+        flow = self._tracer.flow(tree, vantage, roam=False, stage=Stage.SPAN)
+        flow.number = zlib.crc32(flow.target, vantage) & MAX_FLOW  # so that maps compare
+        return flow
+
+    async def _reach(self, tree: Tree, first: Flow) -> bool:
         """False if it is worth one more try. Raises Unsent."""
-        tracer = self._tracer
-        first = tracer.flow(tree, vantage, roam=False, stage=Stage.SPAN)
-        first.number = zlib.crc32(first.target, vantage) & MAX_FLOW  # so that maps compare
+        tracer, vantage = self._tracer, first.vantage
         if await self._walk(tree, first):
             return True
         others = [tracer.flow(tree, vantage, stage=Stage.SPAN) for _ in range(constants.TRIES - 1)]

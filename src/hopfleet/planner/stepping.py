@@ -23,7 +23,7 @@ async def step_from(
     sure = 0.9 if is_placed else constants.PASSING
     arcs = tree.onward(node) or list(node.arcs.values())[: constants.FOOTPRINT]
     reply = await tracer.ask(flow, (at := hop + 1), _footprint(tracer, arcs, 1, sure), step)
-    gaps = [arc.length for arc in arcs if arc.between and arc.flows]
+    gaps = [arc.length for arc in arcs if arc.between]
     if not reply and gaps and not is_placed:
         at = hop + gaps[0]
         reply = await tracer.ask(flow, at, _footprint(tracer, arcs, gaps[0], sure), step)
@@ -31,10 +31,10 @@ async def step_from(
     is_optional = not is_placed and bool(tree.onward(node))
     is_dear = is_optional and node.price >= constants.DEAR
     if is_optional and reply and at > hop + 1 and (link := _way_in(tree, reply, node, is_dear)):
-        return await _take(tracer, tree, flow, link, at, step)
+        return await take(tracer, tree, flow, link, at, step)
     for back in range(at - 1, max(hop - constants.STEPS_BACK, -1), -1):
         if reply and back not in flow.results and (link := _way_in(tree, reply, node, is_dear)):
-            return await _take(tracer, tree, flow, link, back + 1, step)
+            return await take(tracer, tree, flow, link, back + 1, step)
         if is_optional and back == at - 1 and (not reply or _is_familiar(tree, reply, node)):
             is_stray = not (any(k.near.node is node for k in reply.before) if reply else gaps)
             tree.strays[flow.vantage, at, reply] += is_stray
@@ -99,7 +99,7 @@ def _way_in(tree: Tree, reply: Interface, expected: Node, is_dear: bool) -> Link
     return None
 
 
-async def _take(
+async def take(
     tracer: Tracer, tree: Tree, flow: Flow, link: Link, hop: int, step: str
 ) -> list[Link]:
     """`link.far` answered at `hop`."""

@@ -17,7 +17,8 @@ from hopfleet.planner.census.vantages import Vantages
 from hopfleet.planner.counts import Counts
 from hopfleet.planner.forecast import Forecast
 from hopfleet.planner.graph import Arc, Graph, Interface, Link, Node
-from hopfleet.planner.last_trees import LastTrees
+from hopfleet.planner.last_graph import LastGraph
+from hopfleet.planner.last_trees import last_tree
 from hopfleet.planner.probing import Flow, Flows, Footprint, Prober, Unsent
 from hopfleet.planner.proving import Pair, Proving, router_of
 from hopfleet.planner.stretches import Stretches
@@ -59,7 +60,8 @@ class Tracer:
         self.counts = Counts(prober, self.graph, shard)
         self.stretches = Stretches(self.graph.end.node)
         self.forecast = Forecast(self.stretches)
-        self.last_trees: LastTrees | None = None
+        self.last_graph: LastGraph | None = None
+        self.relinked: Future[None] = Future()  # most of its links have been proved anew
         self.searched: set[int] = set()  # the keys of searches that are done, or under way here
         self._stands_in: dict[Address | None, bool] = {}
         self.far_sighted: set[int] = set()  # vantages that have seen past their own routers
@@ -156,20 +158,21 @@ class Tracer:
         interface.seen_by |= 1 << flow.vantage
         if not interface.before and result.hop_limit > 1 and interface not in self.leads:
             self.leads[interface] = Lead(flow, result.hop_limit)
-        self._price(interface.node)
+        self.price(interface.node)
         waited_s = self.prober.now - self._priced_at
         if waited_s > constants.REPRICE_S and waited_s * constants.REPRICED_PER_S > len(self._dear):
             self._priced_at, dear, self._dear = self.prober.now, self._dear, set()
             for node in dear:
-                self._price(node)
+                self.price(node)
         return interface
 
-    def _price(self, node: Node) -> None:
+    def price(self, node: Node) -> float:
         if node.interfaces:
             heat = self.prober.heat(node.interfaces[0].address)
             node.price = 1 + constants.HEAT_PRICE * heat * heat
             if node.price > 1.2:
                 self._dear.add(node)
+        return node.price
 
     def is_hot(self, at: Interface) -> bool:
         """Whether further checks at this router would hold the round up by much."""
@@ -210,8 +213,9 @@ class Tracer:
 
     async def recall(self, tree: Tree) -> None:
         """Give it the last map's as its forecast. That waits for the last map's links."""
-        if self.last_trees and not tree.last:
-            tree.last = await self.last_trees.toward(tree.prefix, is_tail=bool(tree.base))
+        if self.last_graph and not tree.last:
+            await self.relinked
+            tree.last = last_tree(self.last_graph, tree.prefix, is_tail=bool(tree.base))
 
     def grow(self, tree: Tree, link: Link, evidence: Evidence) -> bool:
         """Add a step to a tree, and say whether its arc is new there."""

@@ -9,7 +9,7 @@ from hopfleet.core.tasks import Future, Task
 from hopfleet.planner import constants
 from hopfleet.planner.forecast import Advice, Step
 from hopfleet.planner.graph import Arc, Between, Interface, Link
-from hopfleet.planner.probing import Flow
+from hopfleet.planner.probing import Flow, Footprint
 from hopfleet.planner.reading import Reading
 from hopfleet.planner.silences import placing_probe
 from hopfleet.planner.tracer import Tracer
@@ -119,6 +119,8 @@ class Walk:
                 await self._ask(Advice([], free), hop, free, last)
             elif last and self._is_untied(last):
                 await self._tie(last)
+            elif footprint := self._on_branch(at, free - hop):
+                await self._ask(Advice([], free, footprint), hop, free, last)
             elif (advice := self._advise(head, free, last)).hop:
                 await self._ask(advice, hop, free, last)
             elif self._passes_twofold(advice.path):
@@ -167,6 +169,16 @@ class Walk:
         tree.mendings += not self._is_mending
         self._is_mending = True
         return True
+
+    def _on_branch(self, at: Interface, length: int) -> Footprint:
+        """Who should answer next, if a search has found one of the last map's branches again. The
+        map lists a branch only as far as it was measured."""
+        tree, tracer = self._tree, self._tracer
+        if self._step != "branch" or not tree.last or at.node in tree.next:
+            return ()
+        fars = [k.far for k in tree.last.links.get(at.node, ()) if k.arc.length == length]
+        has_room = all(tracer.may_search(far.address) for far in fars)
+        return [(far.address, 0.9 / len(fars)) for far in fars if has_room]
 
     def _finds_loop(self) -> bool:
         """One that the census's vantage did not see. In the last network it is every flow's end."""
