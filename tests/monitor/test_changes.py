@@ -161,14 +161,18 @@ def test_a_successor_neither_repeats_a_failure_nor_misses_its_end(spare):
     assert spare.told(watch.events) == ["link_down A B", "link_up A B"]
 
 
-def test_a_link_returns_after_a_map_that_lacks_it(spare, tmp_path):
-    first = spare.watch()
-    first.change(spare.fail("A B"))
-    watch = Scene(with_spare(), tmp_path, down="A B").watch(events=tuple(first.run(30)))
-    watch.change(spare.fail("A B"))
-    assert not watch.run(40)
-    watch.change(spare.mend("A B"))
-    assert spare.told(watch.run(90)) == ["link_up A B"]
+@pytest.mark.parametrize("source", [Source.INGRESS, Source.LOOPBACK])
+def test_a_link_returns_after_a_map_that_lacks_it(source, tmp_path):
+    scene, later = (
+        Scene(with_spare(B=source), tmp_path / str(it), down=it) for it in (None, "A B")
+    )
+    first = scene.watch()
+    first.change(scene.fail("A B"))
+    watch = later.watch(events=tuple(first.run(30)))
+    watch.change(scene.fail("A B"))
+    assert not watch.run(60)
+    watch.change(scene.mend("A B"))
+    assert scene.told(watch.run(70)) == ["link_up A B"]
 
 
 def test_a_new_link_is_no_failure_of_those_that_it_relieves(tmp_path):

@@ -19,6 +19,7 @@ from hopfleet.topology.trace import LONGEST_PATH, distance
 PATIENT_S = 2.0  # that a repeated silence waits, for a slow router and for its bucket to refill
 HOPS_AT_ONCE = 4
 LOOK = 4  # silent hops that end a trace, once it is as long as the map's
+AWAY_S = 5.0  # for which a vantage is passed over, once it could not send
 CONTROLS = 6  # probes that tell whether a vantage still hears
 MOST_REMEMBERED = 50_000
 
@@ -29,12 +30,19 @@ class Asker:
     def __init__(self, prober: Prober, wires: Wires) -> None:
         self._prober, self._wires, self._baseline = prober, wires, wires.baseline
         self._answers: dict[Spot, Address] = {}  # the latest
+        self._away_until: dict[int, float] = {}
         self.sightings: dict[Address, Spot] = {}  # the same, the other way round
+
+    @property
+    def senders(self) -> list[int]:
+        """The job's vantages that have an agent. While most are away, the prober expects all."""
+        now = self._prober.now
+        return [each for each in self._prober.alive if self._away_until.get(each, 0.0) <= now]
 
     def present(self, spots: Iterable[Spot]) -> list[Spot]:
         """Those that can be asked just now, each once."""
         alive, flows, blocklist = (
-            set(self._prober.alive),
+            set(self.senders),
             self._baseline.flows,
             self._prober.blocklist,
         )
@@ -44,7 +52,7 @@ class Asker:
     def from_elsewhere(self, spot: Spot, count: int) -> list[Spot]:
         """New flows toward its prefix, from other vantages as far as there are any."""
         flows, sender = self._baseline.flows, self._baseline.sender
-        vantages = np.flatnonzero(np.isin(sender, self._prober.alive)).tolist()
+        vantages = np.flatnonzero(np.isin(sender, self.senders)).tolist()
         flows.random.shuffle(vantages)
         vantages.sort(key=spot.vantage.__eq__)
         return [flows.other(spot._replace(vantage=each)) for each in islice(cycle(vantages), count)]
@@ -58,6 +66,8 @@ class Asker:
             footprint = [(footprint[0][0], 1.0)]
         flow = flow or self._baseline.flows.of_key(*spot[:3])
         result = await self._prober.probe(flow, spot.hop, footprint, ("follow_up",), wait_s)
+        if result is None and flow.target not in self._prober.blocklist:
+            self._away_until[flow.vantage] = self._prober.now + AWAY_S
         if len(self._answers) > MOST_REMEMBERED:
             self._answers, self.sightings = {}, {}
         if result and result.responder and result.responder != result.target:

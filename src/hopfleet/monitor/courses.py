@@ -76,9 +76,13 @@ class Course:
     @cached_property
     def strange(self) -> Hops:
         """Its routers that no branch of its pair's path has."""
+        return {hop: it for hop, it in self.named.items() if self.ids[hop] not in self.listed}
+
+    @cached_property
+    def named(self) -> Hops:
+        """Its routers that answer from an address of their own."""
         target = self.wires.baseline.flows.of_key(*self.spot[:3]).target
-        named = {h: a for h, a in self.hops.items() if is_identity(a) and a != target}
-        return {hop: address for hop, address in named.items() if self.ids[hop] not in self.listed}
+        return {hop: it for hop, it in self.hops.items() if is_identity(it) and it != target}
 
     @property
     def differing(self) -> list[int]:
@@ -97,11 +101,10 @@ class Course:
 
     def new_links(self) -> list[tuple[Address, Address]]:
         """Its steps to an address that does not follow the router before it in the map."""
-        steps = [(hop - 1, hop) for hop in self.hops if hop - 1 in self.hops]
+        steps = [(hop - 1, hop) for hop in self.named if hop - 1 in self.named]
         return [
             (self.hops[near], self.hops[far])
             for near, far in steps
-            if near in self.strange or far in self.strange
             if self.ids[near] == NONE or self.ids[far] not in self.wires.after(self.ids[near])
         ]
 

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field
 from itertools import chain, count, groupby
+from operator import attrgetter
 
 from msgspec.structs import replace
 
@@ -64,10 +65,14 @@ class Failures:
         self._new.add(parse(event.far or "::"))
         if event.kind is Kind.LINK_UP:
             return
-        answers = baseline.spots_for(event.witnesses).items()
-        flows = [dict(some) for _, some in groupby(answers, lambda each: each[0][:3])]
+        probes = [
+            [*some] for _, some in groupby(event.witnesses, attrgetter("vantage", "target", "flow"))
+        ]
+        flows = [flow for some in probes if len(flow := baseline.spots_for(some)) == len(some)]
         near, far = (baseline.id(parse(end or "::")) for end in (event.near, event.far))
-        own = {it for it in wires.on({near, far} - {NONE}) if wires.far[it] == far}
+        # A newer map may have that far address only after other routers.
+        into = wires.into(far) if NONE not in (near, far) else ()
+        own = {wire for wire in into if wires.upstream[wire] == baseline.router[near]}
         flows += [flow for wire in own for flow in self._answers(wire, wires.spots(wire))]
         settled_at = event.first_seen + CONVERGENCE_S
         self._watch(

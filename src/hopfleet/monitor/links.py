@@ -117,9 +117,7 @@ class Links:
         shifted = [it.spot.at(hop) for it in courses for hop, a in it.hops.items() if a == far]
         found = found or await crossings.among(wire, shifted)
         if not found:
-            pairs = standing or self._impact.pairs_across(
-                wires.far.item(wire), self._prober.alive, FIRST_FLOWS
-            )
+            pairs = standing or self._listing(wire)
             found = await crossings.of_new_flows(wire, pairs, FIRST_FLOWS)
         if found := found or await crossings.sighted(wire):
             self._move(wire, found[0], began)
@@ -135,6 +133,12 @@ class Links:
         deaf = {each.spot.vantage for each in courses if each not in heard}
         spots = [each for each in standing if each.vantage not in deaf] or [heard[0].spot]
         return Loss(wires, wire, self._normal_at(wire), seen_at, spots, heard)
+
+    def _listing(self, wire: int) -> list[Spot]:
+        """Some pairs that the map takes to cross it."""
+        wires = self._wires
+        spots = self._impact.pairs_across(wires.far.item(wire), self._asker.senders, FIRST_FLOWS)
+        return [each for each in spots if wire in wires.on(wires.baseline.listed(each))]
 
     def _standing(self, wire: int) -> list[Spot]:
         return [each for each in self._wires.spots(wire) if each not in self._lapsed.get(wire, ())]
@@ -189,7 +193,9 @@ class Links:
         """A wire toward one origin also loses its flows when that origin changes its routes."""
         wires, asker, crossings, wire = self._wires, self._asker, self._crossings, loss.wire
         is_own = wires.baseline.index.addresses.inventory[loss.far] != NONE
-        is_transit = len(loss.origins) > 1
+        pairs = loss.spots + ([] if self._lapsed.get(wire) else self._listing(wire))
+        origins = {wires.baseline.origin.item(each.prefix) for each in pairs}
+        is_transit = len(origins) > 1
         if not loss.is_cut:
             if not (loss.is_bypassed or (is_transit and not loss.may_be_crossed)):
                 return False
@@ -198,13 +204,13 @@ class Links:
             is_shown = (
                 await self._has_way_round(loss)
                 if loss.is_the_end
-                else is_transit and min(loss.origins) > 0
+                else is_transit and min(origins) > 0
             )
             if not is_shown:
                 return False
         branches = max([*path.values()].count(path.get(loss.far, 0)) for path in loss.paths)
         flows = min(FLOWS_PER_BRANCH * (branches or MOST_FLOWS), MOST_FLOWS)
-        found = await crossings.of_new_flows(wire, loss.spots, 0 if loss.is_cut else flows)
+        found = await crossings.of_new_flows(wire, pairs[::-1], max(flows, len(pairs)))
         # A silence counts only between two signs that its vantage hears.
         is_sure = bool(await asker.without_outages(loss.courses))
         found = found or await crossings.among(wire, asker.present(loss.spots), tries=2)

@@ -41,10 +41,6 @@ class Loss:
         self.ways = [wires.on(path) | {wire} for path in self.paths]
 
     @property
-    def origins(self) -> set[int]:
-        return {self.wires.baseline.origin.item(each.prefix) for each in self.spots}
-
-    @property
     def is_cut(self) -> bool:
         return any(each.falls_short for each in self.courses)
 
