@@ -38,7 +38,7 @@ def command(*arguments):
 
 def run(*arguments):
     done = subprocess.run(command(*arguments), capture_output=True, text=True)
-    return done.stdout + done.stderr
+    return done.stdout or done.stderr
 
 
 def test_the_list_has_the_agreed_names(url, fleet):
@@ -68,6 +68,7 @@ def test_the_command_lists_follows_and_shows_one(url, fleet):
     for since in "5m", "1", time.strftime("%Y-%m-%d %H:%M", time.gmtime(NOW - 300)):
         assert re.fullmatch(r" +2 .* link_up .*\n", run("events", f"--api={url}", "--since", since))
     assert re.search(rf"3 +{ip(7)} +\*", run("events", "1", f"--api={url}"))
+    assert "nothing is monitoring" in run("events", f"--api={url}", "--since=2")
     assert "is not an age" in run("events", f"--api={url}", "--since=lately")
 
 
@@ -107,6 +108,7 @@ def test_the_metrics_have_events_and_watched_pairs(url):
 def test_the_page_shows_events_as_they_come(url, fleet, page):
     page.goto(f"{url}/#vantage=v0&target={prefix(1)}&router={ip(7)}")
     expect(page.locator("#timeline circle.bad")).to_have_count(1)
+    expect(page.locator("#monitoring")).to_have_text("not monitoring")
     expect(page.locator("#path-events")).to_contain_text("1 event has touched this path")
     fleet.report(UP, change("<b>", kind=Kind.REROUTED, at=NOW, asn=64501, vantage="<b>x"))
     expect(page.locator("#timeline circle")).to_have_count(3)

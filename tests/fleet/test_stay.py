@@ -6,6 +6,8 @@ import subprocess
 
 import pytest
 
+from hopfleet.client import Client
+from hopfleet.events.log import Query
 from hopfleet.lab.drill import run_drill
 from hopfleet.net import free_addresses
 from tests.fleet.test_map import MAP
@@ -20,7 +22,7 @@ def test_a_fleet_that_stays_reports_a_failed_link_and_its_return(site):
         fleet = site.start(*MAP, *options, stdout=subprocess.PIPE)
         assert fleet.stdout.readline().startswith("Map 1 is in out")
         drill = run_drill(site.network, site.emulator, api, print)
-        assert not drill.failures()
+        assert not drill.failures() and Client(api).event_page(Query()).monitoring
         ids = [each.id for each in drill.events]
         site.eventually(lambda: [each["id"] for each in receiver.events][: len(ids)] == ids)
     assert "Of 2: " in site.run("trace", "--event=1", "--limit=2", "--state=state")

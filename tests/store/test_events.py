@@ -3,6 +3,7 @@
 import asyncio
 import random
 from contextlib import suppress
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -77,7 +78,8 @@ async def test_no_failover_loses_or_repeats_an_event(cluster, monkeypatch, seed)
     assert all(each.saved.events == saved[: each.saved.latest] for each in leaders)
     await asyncio.sleep(20)
     disks = [cluster.directory(index) for index in cluster.running]
-    assert log.EventLog.replayed(kept_chain(disks)).events == saved
+    caches = [cluster.root / f"worker{n}" for n in range(4)]
+    assert log.EventLog.replayed(kept_chain(disks + caches)).events == saved
     assert len({path.name.split(".")[1] for path in disks[0].glob("segments/events.*")}) == 1
     assert (await cluster.client().highest()).round == 0
 
@@ -97,14 +99,15 @@ async def test_a_successor_that_finds_the_same_change_adds_nothing(cluster):
     assert (leader.saved.latest, list(leader.saved.open)) == (3, ["a"])
 
 
-async def test_ids_still_rise_after_damage_on_every_replica(cluster):
+@pytest.mark.parametrize("damage", [Path.unlink, lambda at: flip_bit(at, at.stat().st_size // 2)])
+async def test_ids_still_rise_after_damage_on_every_replica(cluster, damage):
     await (await cluster.start()).settle()
     first = Leader(cluster, 1)
     for n in range(9):
         assert await first.takes(change(n))
     cluster.crash()
     for path in cluster.root.glob("r*/segments/events.*"):
-        flip_bit(path, path.stat().st_size // 2)
+        damage(path)
     await (await cluster.start()).settle()
     assert await (leader := Leader(cluster, 2)).takes(change("new"))
     assert leader.saved.events[-1].id > 9

@@ -3,6 +3,7 @@
 import re
 import sys
 import time
+from contextlib import suppress
 from datetime import UTC, datetime
 from functools import partial
 from typing import Annotated
@@ -11,7 +12,7 @@ import typer
 
 from hopfleet.cli.options import AsJson, ConfigFile, Credentials, SavedStateDir, show
 from hopfleet.cli.sources import Apis, Source
-from hopfleet.core.errors import InputError
+from hopfleet.core.errors import HopfleetError, InputError
 
 _SECONDS = {"s": 1, "m": 60, "h": 3600, "d": 86400}
 
@@ -56,6 +57,9 @@ def events(
         return show(found, as_json, render.in_full)
     query = Query(int(since)) if since.isdecimal() else Query(since=max(_moment(since), 0))
     warn = partial(print, "hopfleet:", file=sys.stderr)
+    with suppress(HopfleetError):  # the next question complains
+        if not source.event_page(Query(limit=0)).monitoring and source.client:
+            warn("nothing is monitoring just now: that needs a map, and `monitor = true` or --stay")
     for event in read_events(source.event_page, query, follow=follow, warn=warn):
         show([event], as_json, render.line)
 

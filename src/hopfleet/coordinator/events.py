@@ -13,7 +13,7 @@ from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.view import View
 from hopfleet.core.errors import HopfleetError
 from hopfleet.core.events import Event, Monitoring, Reading
-from hopfleet.events.log import MAX_PAGE, EventLog, Record, encoded
+from hopfleet.events.log import MAX_PAGE, EventLog, Page, Query, Record, encoded
 from hopfleet.events.render import headline
 from hopfleet.net import Server, Unavailable
 from hopfleet.store.chain import Chain
@@ -21,6 +21,7 @@ from hopfleet.store.transfer import together
 
 LINK_ENTRIES = 5000  # records and events, after which a snapshot takes their place
 READING_S = 300.0  # after which a pair's last trace says nothing about the present
+SILENT_S = 30.0  # outlasts a monitor's restart
 LEAST_RETRY_S, MOST_RETRY_S = 0.25, 15.0
 
 log = logging.getLogger(__name__)
@@ -56,6 +57,11 @@ class EventWriter:
         self._readings |= {(each.vantage, each.prefix): (now, each) for each in readings}
         if events:
             await self._save(Record(events))
+
+    def page(self, query: Query) -> Page:
+        page = self.saved.page(query)
+        page.monitoring = time.monotonic() < self._heard_at + SILENT_S
+        return page
 
     def monitoring(self, since: float) -> Monitoring:
         """What was open before `since` has gone into a map, and is no longer news."""
@@ -148,5 +154,5 @@ def mount_events(server: Server, view: View, writer: Callable[[], EventWriter | 
 
     server.handle(reporting.REPORT, lambda new, _: ready().report(new.events, new.readings))
     server.handle(reporting.OPEN, lambda *_: list(ready().saved.open.values()))
-    server.handle(reporting.READ, lambda query, _: ready().saved.page(query))
+    server.handle(reporting.READ, lambda query, _: ready().page(query))
     server.handle(reporting.MONITORING, lambda *_: ready().monitoring(mapped_at()))

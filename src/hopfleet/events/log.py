@@ -25,6 +25,7 @@ class Page(msgspec.Struct):
     events: list[Event] = []  # oldest first
     oldest: int = 0  # the lowest id that is still kept
     latest: int = 0  # the highest, whatever was asked for
+    monitoring: bool = False  # a monitor is at work, so more may come
 
 
 class Query(msgspec.Struct, frozen=True):

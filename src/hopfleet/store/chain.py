@@ -11,7 +11,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from hopfleet.store import segments
-from hopfleet.store.disk import SEGMENTS
+from hopfleet.store.disk import SEGMENTS, STATE
 from hopfleet.store.errors import Lost, Sealed
 from hopfleet.store.logs import Logs, Writer
 from hopfleet.store.marks import EVENTS, Log, Marks, Segment
@@ -35,9 +35,9 @@ class Chain:
     async def take_over(self) -> list[bytes]:
         """Move to a new link, which `begin` must follow. Return the last snapshot and the records
         since, unless those are this writer's own."""
-        saved: list[bytes] = []
+        saved, self.is_broken = list[bytes](), False
         while True:
-            self.link = max(await self.first_link(), self.link + 1)
+            self.link = max(first := await self.first_link(), self.link + 1)
             try:
                 found, self._writer = await self._logs.take_over(
                     Log(EVENTS, self.link), self._epoch
@@ -47,9 +47,9 @@ class Chain:
             except Lost:
                 self.is_broken = True
             else:
-                if not found.records:
+                if not found.records and self.link > first:
                     return saved
-                saved, self.is_broken = [each.read() for each in found.records], False
+                saved, self.is_broken = [each.read() for each in found.records], not found.records
 
     async def begin(self, snapshot: bytes) -> None:
         await self._writer.append(snapshot)
@@ -61,6 +61,7 @@ class Chain:
 
 def kept_chain(directories: Sequence[Path]) -> list[bytes]:
     """The last snapshot and the records since, as most of these replicas' disks have them."""
+    directories = [each for each in directories if (each / STATE).exists()]  # and no caches
     copies: Counter[tuple[Segment, int]] = Counter()
     payloads: dict[tuple[Segment, int], bytes] = {}
     for directory in directories:

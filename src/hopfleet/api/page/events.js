@@ -13,13 +13,14 @@ const MAX_WARNINGS = 5;
 /** All that the fleet keeps, oldest first. It is replaced whenever it changes. */
 export let events = [];
 
+/** Says whether a monitor is at work. */
 export async function followEvents(signal) {
   for (;;) {
     const after = events.at(-1)?.id ?? 0;
     const page = await get("events", { after }, signal);
     if (page.latest < after) events = []; // the fleet was put back to a backup
     else if (page.events.length) events = [...events.filter(({ id }) => id >= page.oldest), ...page.events];
-    else return;
+    else return page.monitoring;
   }
 }
 
@@ -66,7 +67,7 @@ export function drawTimeline(now) {
 }
 
 export function drawEvents() {
-  if (!events.length) return note("None so far. A fleet finds them only with monitoring on.");
+  if (!events.length) return note("None so far.");
   return paged("events", {
     headings: [">id", "First seen", "What", "Where", ">paths"],
     load: among(
@@ -98,7 +99,7 @@ function drawExample({ vantage, prefix, before, after }) {
   const rows = Array.from({ length: Math.max(before.length, after.length) }, (_, n) => [
     n + 1,
     cell(before, n, after, "bad"),
-    cell(after, n, before[n] === null ? after : before, "warn"), // beside an unknown hop, none is new
+    cell(after, n, before[n] ? before : after, "warn"), // beside an unknown hop, none is new
   ]);
   return [note(`Measured from ${vantage} to `, pathLink(prefix, { vantage })), table([">hop", "Before", "After"], rows)];
 }

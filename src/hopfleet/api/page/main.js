@@ -200,7 +200,8 @@ async function followFleet(signal) {
 }
 
 async function showEvents(signal) {
-  await followEvents(signal);
+  const isOn = await followEvents(signal);
+  put(byId("monitoring"), html("span", { class: isOn ? "chip good" : "chip" }, isOn ? "monitoring" : "not monitoring"));
   byId("events").hidden = !(events.length || hasFleet);
   redraw(byId("timeline"), drawTimeline(hasFleet ? Date.now() / 1000 : 0));
   if (drawn === events) return;
