@@ -139,20 +139,20 @@ def test_the_egresses_of_a_router_stay_together_however_well_they_are_explored()
     for link, egress in enumerate(egresses):
         sketch.path(end(f"c{link}", 0, 1), egress, end(f"a{link}", 0, 2))
     sketch.hear(*egresses, replies=EXPLORED_REPLIES)
-    assert sketch.share(*egresses) and not any(it.is_whole for it in sketch.located.values())
+    assert sketch.share(*egresses) and not any(it.is_settled for it in sketch.located.values())
 
 
-def test_routers_in_other_places_are_proved_whole():
+def test_routers_in_other_places_are_settled():
     sketch, routers = Sketch(), [end("a", link, 1) for link in range(3)]
     places = {}, {"hops": 8}, {"rtt_s": 0.08}
     for link, (router, place) in enumerate(zip(routers, places, strict=True)):
         sketch.path(router, end("b", link, 1))
         sketch.hear(router, vantages=range(5), **place)
     assert [sketch.booked(router) for router in routers] == [[router] for router in routers]
-    assert all(sketch.located[router].is_whole for router in routers)
+    assert all(sketch.located[router].is_settled for router in routers)
 
 
-def test_a_router_that_few_vantages_see_is_not_proved_whole():
+def test_a_router_that_few_vantages_see_is_not_settled():
     sketch, router = Sketch(), end("a", 0, 1)
     sketch.path(router, end("b", 0, 1))
     sketch.hear(router, replies=EXPLORED_REPLIES)

@@ -6,7 +6,7 @@ from hopfleet.aliases.hosts import Standing
 from hopfleet.budget.routers import Routers
 from hopfleet.core.job import Job
 
-HUB, PIECE = (bytes([0x20, n]) + bytes(14) for n in range(2))
+HUB, PIECE, ALIAS = (bytes([0x20, n]) + bytes(14) for n in range(3))
 
 
 @pytest.fixture
@@ -28,15 +28,24 @@ def test_a_proof_earns_the_full_share_and_a_long_queue_does_not(routers):
 
 
 def test_pieces_that_different_vantages_see_divide_the_share(routers):
-    routers.admit({HUB: Standing(0.8), PIECE: Standing(0.2)})
-    assert [rate_of(routers[it].router) for it in (HUB, PIECE)] == pytest.approx([5 + 40, 5 + 10])
+    routers.admit({HUB: Standing(0.8), PIECE: Standing(0.1)})
+    assert [rate_of(routers[it].router) for it in (HUB, PIECE)] == pytest.approx([5 + 10, 5 + 5])
 
 
-def test_what_the_last_round_explored_starts_at_its_full_share(routers):
-    routers.remember({HUB: 1_000, PIECE: 1})
+def test_what_the_last_round_resolved_starts_at_its_full_share(routers):
+    routers.identify({ALIAS: HUB})
+    routers.remember({HUB: 1_000, PIECE: 1}, aliases=[HUB, ALIAS])
     hub, piece = routers[HUB].router, routers[PIECE].router
     assert rate_of(hub) == pytest.approx(50) and not hasattr(hub, "block")
     assert rate_of(piece) < 6 and hasattr(piece, "block")
+
+
+def test_what_it_only_explored_gets_its_share_once_probes_wait(routers):
+    routers.remember({HUB: 1_000})
+    assert rate_of(hub := routers[HUB].router) < 20
+    hub.queued = 1_000
+    routers.review(hub)
+    assert rate_of(hub) == pytest.approx(50)
 
 
 def test_the_parts_of_a_family_that_comes_apart_have_an_account_each(routers):

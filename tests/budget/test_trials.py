@@ -84,10 +84,10 @@ def test_a_planner_that_asks_again_where_it_was_surprised_pays_there():
 
 def test_four_egresses_that_nothing_ties_fit_one_budget():
     fleet = Fleet().earn_speed()
-    fleet.calendar.routers.admit(dict.fromkeys(ROUTERS[:4], Standing(1, may_be_egress=True)))
+    fleet.calendar.routers.admit(dict.fromkeys(ROUTERS[:4], Standing(seen_by=1)))
     wave = [fleet.request(n % 60, n % 97, [(ROUTERS[n % 4], 1)]) for n in range(600)]
     slots = fleet.ask(wave, 3, lambda n: ROUTERS[n % 4])
-    assert len(slots) > 180 and most_excess(slots, 85) < 6
+    assert len(slots) > 180 and most_excess(slots, 90) < 6
 
 
 def test_a_router_that_is_never_heard_keeps_its_budget_though_few_silences_count():

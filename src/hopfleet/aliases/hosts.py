@@ -40,9 +40,8 @@ class Standing(NamedTuple):
     seen_by: float = 0.0  # this part of the vantages
     is_located: bool = False  # it could be compared with the others
     is_settled: bool = False  # and none of those may be its router
-    is_whole: bool = False  # no other piece of its router can stay unnoticed
+    is_whole: bool = False  # alias probes tie its router's addresses
     is_lodger: bool = False  # a last hop with nothing in common with its host but the place
-    may_be_egress: bool = False
     is_adrift: bool = False  # a last hop without Echoes, whose place depends on the way there
 
 
@@ -143,17 +142,14 @@ class Hosts:
                     not is_kindred and self._may_lodge(identity, position, other),
                 )
                 break
-        is_whole = is_explored and (
-            identities.has_aliases(identity)
-            or (is_alone and position.is_comparable and identities.leads_on(identity))
-        )
+        is_whole = is_explored and identities.has_aliases(identity)
+        is_placed = is_explored and position.is_comparable and identities.leads_on(identity)
         leads_on = any(map(self._steps.after.get, columns))
         is_located = position.is_comparable or weight * (1 + leads_on) >= LOCATED_REPLIES
-        is_settled = is_whole or (position.is_echoed and is_alone)
-        is_dead_end = self._is_dead_end(columns)
-        may_be_egress = not is_dead_end and identities.may_be_egresses(identity)
-        kind = is_lodger, may_be_egress, is_dead_end and not position.is_echoed
-        return host, Standing(position.seen_by, is_located, is_settled, is_whole, *kind)
+        is_settled = is_whole or (is_alone and (position.is_echoed or is_placed))
+        is_adrift = not position.is_echoed and self._is_dead_end(columns)
+        kind = is_whole, is_lodger, is_adrift
+        return host, Standing(position.seen_by, is_located, is_settled, *kind)
 
     def _may_lodge(self, identity: Address, position: Position, host: Address) -> bool:
         """A site's last hops lead nowhere but back, follow few routers and have vantages in common.

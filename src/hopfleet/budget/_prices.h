@@ -7,7 +7,7 @@
 #define YOUNG_REPLIES 1000
 #define SHADOW_PART 0.85 /* of a router's slots, since no reply tells when probes get there */
 #define TRIAL_PART 0.4   /* so that several fit beside a router's own probes */
-#define GUESS_RATES 2.0  /* first rates, which the router that a guess names can bear alone */
+#define BORNE_RATES 2.0  /* first rates, which one router bears if they take the place of its own */
 
 /* A certain probe takes one slot, and any other its effective bandwidth. See `pace.Pace`. */
 static double cost_s(const Account *a, double chance) {
@@ -71,17 +71,12 @@ static double slots_at_hop(const Clerk *clerk, const Outlook *o, const Account *
 /* Every timeline that a claim needs now, and what it costs there. */
 static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries) {
     const Outlook *o = &claim->outlook;
-    double spacings_s[MOST_STREAMS], unplaced = o->doubt, unproven = 0;
+    double spacings_s[MOST_STREAMS], unplaced = o->doubt, unproven = 0, in_pieces = 0, named_s = 0;
     double stated = foresee_by_planner(entries, o);
     for (int i = 0; i < o->joined; i++) {
         bring_up_to_date(o->streams[i], now);
         double reserved_s = foresee_by_stream(entries, o->streams[i], &unplaced);
         spacings_s[i] = larger(reserved_s, spacing_s(clerk, o, i));
-    }
-    /* Only the census asks in random order. Other probes with one guess may all reach one router. */
-    if (stated > UNLIKELY && o->joined >= GUESS && !(claim->flags & SEEKING)) {
-        double *guess_s = &spacings_s[o->joined - GUESS];
-        *guess_s = larger(*guess_s, 1 / (GUESS_RATES * clerk->first_rate));
     }
     for (int i = 0, routers = entries->count; i < routers; i++) {
         Entry *entry = &entries->at[i];
@@ -92,6 +87,8 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
             add_gates(clerk, claim, entry, flags, entries))
             return -1;
         if (flags & ALIAS && flags & ECHO) entry->chance = 0; /* it draws no error there */
+        if (entry->stated) named_s = larger(named_s, router->slot_s);
+        if (router->allowance_s) in_pieces += entry->chance;
         if (router->is_unsettled) unproven += entry->chance;
         if (router->is_unsettled && router->is_adrift) /* hop limit 0 stands for any */
             add_shared(entries, PyList_GET_ITEM(clerk->hops, 0), entry->chance, 2);
@@ -99,6 +96,15 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
         int is_young = router->head && router->replies < YOUNG_REPLIES && entry->chance > PROBABLE;
         add_shared(entries, router->family, entry->chance, is_young ? 1 : 2);
         add_shared(entries, router->block, entry->chance, 2);
+    }
+    if (o->joined >= GUESS) {
+        double *guess_s = &spacings_s[o->joined - GUESS], *place_s = &spacings_s[o->joined - PLACE];
+        double borne_s = 1 / (BORNE_RATES * clerk->first_rate);
+        /* Only the census asks in random order. Others with one guess may all reach one router. */
+        if (stated > UNLIKELY && !(claim->flags & SEEKING))
+            *guess_s = larger(*guess_s, smaller(borne_s, named_s));
+        /* A vantage meets all of a router's egresses at one hop. */
+        *place_s = larger(*place_s, smaller(in_pieces, 1) * borne_s);
     }
     if (claim->flags & DIVERTED && now < claim->order + DIVERTED_S)
         add_shared(entries, clerk->detour, 1, 2);

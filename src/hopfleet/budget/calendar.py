@@ -1,6 +1,6 @@
 """The fleet's one calendar: every shard's probes get their slots here."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 from hopfleet.budget._calendar import Account, Clerk, Client, Stream
 from hopfleet.budget.learner import Learner
@@ -72,9 +72,9 @@ class Calendar:
         self._paced_for = -1.0
         self._pace_clerk(job)
 
-    def remember(self, replies: Mapping[Address, int]) -> None:
-        """The last round's replies."""
-        self.routers.remember(replies)
+    def remember(self, replies: Mapping[Address, int], aliases: Iterable[Address]) -> None:
+        """The last round's replies, and the addresses that had a confirmed alias."""
+        self.routers.remember(replies, aliases)
         self._remembered = len(replies)
 
     def credit(self, replies: Mapping[Address, int]) -> None:

@@ -19,11 +19,10 @@ from hopfleet.core.job import Budget, Job
 
 # A block's newcomers get what fits beside a router's own slots, for every so many addresses there.
 BLOCK_ADDRESSES = 400
-# Pieces that no vantage sees together may stay untied. So the part of its share that one gets grows
-# with the vantages that see it and with its replies, and their parts add up to about the whole's.
-FIRST_PART, PART_PER_REPLY = 0.1, 1 / 700
-# The same vantages see all of a router's egresses. So each gets no more, unless it is hot.
-EGRESS_PART = 0.4
+# Only alias probes show that an identity is a whole router. Any other gets the part of its share
+# that the round needs, so that a router's pieces together get little more than the whole would.
+FIRST_PART, SEEN_PART = 0.1, 0.2  # the second is the most that it gets for the vantages that see it
+HOT_PART, SHORTEST_S = 0.25, 60.0  # a share is needed for this part of the hottest router's load
 # More than so many in one place, with nothing else in common, are a site with several routers.
 LODGERS_PER_SHARE = 48
 
@@ -42,7 +41,7 @@ WARY_PART, PUSHED_REPLIES, WARY_STEP = 0.2, 600, 20
 
 class Router(Account):
     __slots__ = (
-        *("addresses", "gates", "hosted", "hosted_by", "identity", "pushed", "reviewed"),
+        *("addresses", "gates", "hosted", "hosted_by", "identity", "pushed", "reviewed", "was_whole"),
         *("is_located", "standing", "known_since", "limits", "name", "pace", "remembered"),
     )
 
@@ -53,7 +52,7 @@ class Router(Account):
         self.pace, self.reserve, self.room = usual, usual.reserve, usual.room
         self.known_since = now
         self.is_located, self.standing = False, Standing()
-        self.remembered = 0  # the last round's replies
+        self.remembered, self.was_whole = 0, False  # the last round's replies, and its standing
         self.pushed = self.reviewed = 0.0  # its replies while probes waited, and at its last review
         self.hosted: tuple[Router, ...] = ()  # that may be pieces of it
         self.hosted_by: Router | None = None
@@ -193,10 +192,12 @@ class Routers(dict[Address, Interface]):
             self._allow(router)
         self._regroup(changed)
 
-    def remember(self, replies: Mapping[Address, int]) -> None:
-        """What the last round has explored starts at its full rate."""
+    def remember(self, replies: Mapping[Address, int], aliases: Iterable[Address] = ()) -> None:
+        """The last round's. What it confirmed as `aliases` starts at its full share."""
         for address, count in replies.items():
             self[address].router.remembered += count
+        for router, tied in Counter(self[address].router for address in aliases).items():
+            router.was_whole = 2 * tied > max(len(router.addresses), 2)
         self._resume(replies)
 
     def credit(self, replies: Mapping[Address, int]) -> None:
@@ -238,12 +239,11 @@ class Routers(dict[Address, Interface]):
             router.slot_s /= min(WARY_PART + router.pushed / PUSHED_REPLIES, 1)
 
     def _allow(self, router: Router) -> None:
-        earned = PART_PER_REPLY * (router.replies + router.remembered)
-        part = min(FIRST_PART + router.standing.seen_by + earned, 1)
-        if router.standing.may_be_egress:
-            load_s = (router.replies + router.queued) * self.usual.slot_s
-            part = min(part, max(EGRESS_PART, 2 * load_s / (self.hottest_s or 1)))
-        is_whole = router.name or router.standing.is_whole
+        load_s = (router.replies + min(router.queued, router.remembered)) * self.usual.slot_s
+        needed = load_s / (HOT_PART * max(self.hottest_s, SHORTEST_S))
+        seen_by = 1 if router.remembered >= LOCATED_REPLIES else router.standing.seen_by
+        part = min(FIRST_PART + min(seen_by, SEEN_PART) + needed, 1)
+        is_whole = router.name or router.standing.is_whole or router.was_whole
         router.allowance_s = 0.0 if is_whole else self.usual.slot_s / part
         router.is_unsettled = not (router.name or router.standing.is_settled)
         router.is_adrift = router.standing.is_adrift

@@ -97,6 +97,13 @@ def replies_in(last: Map | None) -> dict[Address, int]:
     return {address: count for address, count in replies if count}
 
 
+def aliases_in(last: Map | None) -> list[Address]:
+    if last is None:
+        return []
+    table = last.index.addresses
+    return packed(table.address[np.bincount(table.router)[table.router] > 1])
+
+
 def _from_routers(packed_answers: bytes) -> NDArray[np.void]:
     answers = np.frombuffer(packed_answers, ANSWER)
     is_shadow = answers["responder"].astype(f"V{len(SHADOW)}") == np.void(SHADOW)

@@ -19,7 +19,7 @@ from hopfleet.core.reports import RouterLoad
 from hopfleet.maps.limits import read_limits
 from hopfleet.maps.reader import Map
 from hopfleet.planner.survey import SHARED
-from hopfleet.shard.identifier import Evidence, Identifier, Ties, Verdict, replies_in
+from hopfleet.shard.identifier import Evidence, Identifier, Ties, Verdict, aliases_in, replies_in
 from hopfleet.shard.load import Meter
 from hopfleet.shard.news import EVIDENCE, MOST_ROWS, TABLES, Feed, write_news
 from hopfleet.shard.notebook import gather, to_rows
@@ -75,7 +75,7 @@ class Keeper:
         self.identifier = Identifier(job, last, published, dict(to_rows(tables["hosts"])), is_first)
         self._hosts: list[tuple[Address, Address]] = []
         self._inherit(self.identifier.first, self.identifier.first_hosts, published)
-        self.calendar.remember(replies_in(last))
+        self.calendar.remember(replies_in(last), aliases_in(last))
         if not stands_by:
             self.take_office()
 
