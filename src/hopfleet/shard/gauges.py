@@ -90,7 +90,7 @@ class Gauges:
         return wait_s if self._timed > TIMED_REPLIES else max(wait_s, FIRST_WAIT_S)
 
     def delay_s(self, flow: Flow, hop_limit: int, footprint: Chances) -> float:
-        """Half a round trip: to a router of the footprint, or the flow's or hop's last."""
+        """Half a round trip: to a router of the footprint, or the flow's last, or the hop's usual."""
         delays, identities = self._delays[flow.vantage], self.identities
         for address, _ in footprint[:2]:
             if address and (known := delays.get(identities.get(address, address))):
@@ -129,7 +129,7 @@ class Gauges:
                 self._slowest_s = rtt_s
             delay_s = rtt_s / 2 if rtt_s < 2 * LONGEST_DELAY_S else LONGEST_DELAY_S
             delays, identity = self._delays[vantage], self.identities.get(router, router)
-            delays[hop] = delays[identity] = delay_s
+            delays[hop], delays[identity] = (3 * delays.get(hop, delay_s) + delay_s) / 4, delay_s
 
     def count(self, router: Address, vantage: int) -> None:
         replies = self.replies[router] = self.replies[router] + 1
