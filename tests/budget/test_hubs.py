@@ -60,7 +60,7 @@ def test_it_is_not_overrun(tmp_path, hub, echoes):
 
 def test_its_customers_send_packets_back_to_an_address_for_each(tmp_path):
     drawing = Drawing(12).sites("core a hub cpe#", 150, targets=2, fates=[Fate.LOOP])
-    run = simulate(network := drawing.network(), network.job(), tmp_path / "map", limit_s=40)
+    run = simulate(network := drawing.network(), network.job(), tmp_path / "map", limit_s=60)
     assert tally(drawing, run, "hub")["requests"] > 300
     assert not overrun(drawing, run)
 

@@ -42,7 +42,8 @@ def test_what_the_last_round_resolved_starts_at_its_full_share(routers):
 
 def test_what_it_only_explored_gets_its_share_once_probes_wait(routers):
     routers.remember({HUB: 1_000})
-    assert rate_of(hub := routers[HUB].router) < 20
+    hub = routers[HUB].router
+    assert rate_of(hub) < 20
     hub.queued = 1_000
     routers.review(hub)
     assert rate_of(hub) == pytest.approx(50)

@@ -146,6 +146,8 @@ class Calendar:
             self._paced_for, slot_s = known, self.routers.usual.slot_s
             for account in clerk.hops:
                 account.slot_s = slot_s * min(INTERFACES_PER_RATE / known, 1)
+            # Most last hops of a large network have had no Echo yet, and there it guards nothing.
+            clerk.hops[0].slot_s *= min(INTERFACES_PER_RATE / known, 1)
             self._aliasing.slot_s = slot_s * ALIAS_INTERFACES / known / ALIAS_RATES
 
     def _pace_clerk(self, job: Job) -> None:

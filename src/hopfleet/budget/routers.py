@@ -41,8 +41,9 @@ WARY_PART, PUSHED_REPLIES, WARY_STEP = 0.2, 600, 20
 
 class Router(Account):
     __slots__ = (
-        *("addresses", "gates", "hosted", "hosted_by", "identity", "pushed", "reviewed", "was_whole"),
+        *("addresses", "gates", "hosted", "hosted_by", "identity", "pushed", "reviewed"),
         *("is_located", "standing", "known_since", "limits", "name", "pace", "remembered"),
+        "was_whole",
     )
 
     def __init__(self, identity: Address, usual: Pace, now: float) -> None:

@@ -90,7 +90,7 @@ class Gauges:
         return wait_s if self._timed > TIMED_REPLIES else max(wait_s, FIRST_WAIT_S)
 
     def delay_s(self, flow: Flow, hop_limit: int, footprint: Chances) -> float:
-        """Half a round trip: to a router of the footprint, or the flow's last, or the hop's usual."""
+        """Half a round trip: to a router of the footprint, the flow's last, or the hop's usual."""
         delays, identities = self._delays[flow.vantage], self.identities
         for address, _ in footprint[:2]:
             if address and (known := delays.get(identities.get(address, address))):
