@@ -39,11 +39,15 @@ class Catalogue:
         earlier = await self._store.versions(latest.version)
         return await self._newest(earlier, Worth.GOOD) or latest.version
 
-    async def prune(self, round: int, keep_maps: int) -> None:
-        """Let go of the batches before that round's, and of the maps not `worth_keeping`."""
+    async def prune(self, round: int, keep_maps: int, keep_hops: int | None = None) -> None:
+        """Let go of the batches before that round's, and of the maps not `worth_keeping`. Maps
+        older than the last `keep_hops` good ones lose their hop results."""
         worths = {each: await self._worth(each) for each in await self.versions()}
         kept = worth_keeping(worths, keep_maps)
         await self._store.prune(round, min(kept, default=0), worths.keys() - kept)
+        good = [version for version, worth in worths.items() if worth is Worth.GOOD]
+        if keep_hops and len(good) > keep_hops:
+            await self._store.prune_hops(good[-keep_hops])
 
     async def versions(self) -> list[int]:
         return await self._store.versions((await self._store.highest()).version)

@@ -105,6 +105,7 @@ class Config(msgspec.Struct, frozen=True, kw_only=True):
     replicas: tuple[Replica, ...]
     job: JobFiles
     keep_maps: int
+    keep_hops: int | None = None
     every_s: float = 0.0  # between the starts of rounds; 0 for only on request
     only_round: int | None = None  # publish this round, and then do nothing more
     stay: bool = False  # but for monitoring, live traces, and rounds on request
@@ -165,7 +166,7 @@ class Config(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def schedule(self) -> Schedule:
-        return Schedule(self.every_s, self.keep_maps)
+        return Schedule(self.every_s, self.keep_maps, self.keep_hops)
 
     def reread(self) -> "Config":
         return read_config(self.source) if self.source else self
@@ -221,6 +222,7 @@ class _File(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     control: Literal["embedded", "etcd"] = "etcd"
     every_hours: Annotated[float, Meta(ge=0, le=24 * 366)] = 6.0
     keep_maps: Annotated[int, Meta(ge=2)] = 28
+    keep_hops: Annotated[int, Meta(ge=1)] | None = None
     webhook: str | None = None
     job: JobFiles
     replica: Annotated[list[_ReplicaTable], Meta(min_length=1, max_length=MAX_REPLICAS)]
@@ -250,6 +252,7 @@ def read_config(path: Path) -> Config:
         replicas=replicas,
         job=file.job,
         keep_maps=file.keep_maps,
+        keep_hops=file.keep_hops,
         every_s=file.every_hours * 3600,
         webhook=checked_url(file.webhook, f"{path}: `webhook`"),
         source=path,

@@ -28,7 +28,7 @@ FILES = "targets", "vantages", "routers", "blocklist", "watch", "origins"
 RESTRAINTS = frozenset(
     {"blocklist", "routers", "rate", "burst", "share", "packet_too_big", "monitor"}
 )
-_NEWER: Parts = {"monitor": False}  # than some stored inputs, which lack them
+_NEWER: Parts = {"monitor": False, "keep_hops": None}  # than some stored inputs, which lack them
 
 _TENANCY = "since"  # an empty file in a replica's directory
 
@@ -96,7 +96,7 @@ def fingerprint(parts: Parts) -> str:
     if FILES[0] not in parts:
         return ""
     job = dict(item for item in parts.items() if item not in _NEWER.items())
-    schedule = {name: job.pop(name) for name in Schedule.__struct_fields__}
+    schedule = {name: job.pop(name) for name in Schedule.__struct_fields__ if name in job}
     return hashlib.sha256(msgspec.json.encode([job, schedule])).hexdigest()
 
 

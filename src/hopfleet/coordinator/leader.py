@@ -183,7 +183,8 @@ class Leader:
     async def _prune(self) -> None:
         if self._state.unchecked or (self._config.source and self._state.schedule is None):
             return  # `keep_maps` may be outdated, and an earlier round may hold the only inputs
-        await self._catalogue.prune(self._state.latest_round, self._schedule.keep_maps)
+        round, schedule = self._state.latest_round, self._schedule
+        await self._catalogue.prune(round, schedule.keep_maps, schedule.keep_hops)
 
     async def _lead(self) -> NoReturn:
         while True:

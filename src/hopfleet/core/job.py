@@ -74,6 +74,7 @@ class Origins(msgspec.Struct, frozen=True):
 class Schedule(msgspec.Struct, frozen=True):
     every_s: float  # between the starts of rounds; 0 for only on request
     keep_maps: int
+    keep_hops: int | None = None  # how many of those keep their hop results, if not all
 
 
 Value: TypeAlias = str | int | float | bool | None  # a setting, or the digest of a file

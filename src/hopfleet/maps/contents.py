@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 from pathlib import Path
 
+from hopfleet.core.pruning import PRUNED, without_hops
 from hopfleet.maps.checksums import CHECKSUMS, Damaged, MapFiles
 from hopfleet.maps.manifest import MANIFEST, read_manifest
 
@@ -24,6 +25,8 @@ def map_files(directory: Path) -> dict[str, Path]:
     """By name: all that may be handed to others as this map."""
     listed = MapFiles(directory, read_manifest(directory).checksum).listed
     names = {*listed, CHECKSUMS} if listed else matching(directory, *PATTERNS)
+    if (directory / PRUNED).exists():
+        names = {*without_hops(names), PRUNED}
     return {name: _within(directory, name) for name in sorted(names | {MANIFEST})}
 
 
@@ -31,7 +34,8 @@ def check_files(directory: Path, names: Iterable[str] | None = None) -> None:
     """Raise Damaged unless these files, or all, are as the map's checksums have them."""
     try:
         files = MapFiles(directory, read_manifest(directory).checksum)
-        for name in files.listed if names is None else names:
+        kept = without_hops(files.listed) if (directory / PRUNED).exists() else [*files.listed]
+        for name in kept if names is None else names:
             with (directory / name).open("rb") as file:
                 files.check(name, file)
     except FileNotFoundError as error:

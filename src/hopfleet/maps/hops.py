@@ -21,8 +21,6 @@ from hopfleet.maps.arrays import (
     to_numpy,
 )
 
-HOPS = "hops.parquet"
-
 _RESULT = Result.__struct_fields__[: Result.__struct_fields__.index("fragment_id")]
 
 

@@ -14,6 +14,7 @@ from hopfleet.core import addresses
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Job, Prefix
 from hopfleet.core.prefix_table import MASKS, PrefixTable, keys_of
+from hopfleet.core.pruning import HOPS, PRUNED
 from hopfleet.inputs import PairList, parse_prefix
 from hopfleet.maps.answers import Interface, Link
 from hopfleet.maps.arrays import (
@@ -79,6 +80,10 @@ class Map:
 
     def parts(self, table: str) -> Iterator[pa.BufferReader]:
         """A Parquet table's files, checked. All are opened first, so a new round changes none."""
+        if table == HOPS and (self.directory / PRUNED).exists():
+            raise InputError(
+                f"the hop results of map {self.manifest.version} were pruned (see `keep_hops`)"
+            )
         with ExitStack() as held:
             with self._opening():
                 names = self.files.parts(table)

@@ -238,6 +238,10 @@ class Store:
         gone = frozenset(version for version in dropped if version < highest.version)
         await self._merge(Marks(first_round=first_round, first_version=first_version, dropped=gone))
 
+    async def prune_hops(self, first_version: int) -> None:
+        """Let go of earlier maps' hop results. The latest map keeps its own."""
+        await self._merge(Marks(first_with_hops=min(first_version, (await self.highest()).version)))
+
     async def highest(self) -> Highest:
         holdings = (await self._replicas.merge(Marks())).values()
         marks = merged(holdings)

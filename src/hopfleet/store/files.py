@@ -68,10 +68,22 @@ def remove(folder: Path, scratch: Path) -> None:
     shutil.rmtree(doomed, ignore_errors=True)
 
 
+@contextmanager
+def held_if_idle(path: Path) -> Iterator[bool]:
+    """Whether it is there and out of use. If so, nobody pins it during the block."""
+    with ExitStack() as held:
+        is_held = False
+        with suppress(FileNotFoundError, BlockingIOError):
+            descriptor = held.enter_context(opened(path))
+            if abs(time.time() - os.fstat(descriptor).st_mtime) >= IDLE_S:
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                is_held = True
+        yield is_held
+
+
 def remove_if_idle(path: Path, scratch: Path) -> None:
-    with suppress(FileNotFoundError, BlockingIOError), opened(path) as descriptor:
-        if abs(time.time() - os.fstat(descriptor).st_mtime) >= IDLE_S:
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    with suppress(FileNotFoundError), held_if_idle(path) as is_idle:
+        if is_idle:
             if path.is_dir():
                 remove(path, scratch)
             else:

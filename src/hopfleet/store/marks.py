@@ -95,6 +95,7 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     first_round: int = 0  # earlier ones are pruned
     first_version: int = 0
     first_events: int = 0
+    first_with_hops: int = 0  # earlier versions lose their hop results
     dropped: frozenset[int] = frozenset()  # later versions that are pruned too
     fences: dict[Log, Term] = {}  # writers of earlier terms are refused
     maps: dict[int, Digest] = {}  # the published ones, by version
@@ -117,6 +118,7 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
             first_round=max(self.first_round, other.first_round),
             first_version=first_version,
             first_events=max(self.first_events, other.first_events),
+            first_with_hops=max(self.first_with_hops, other.first_with_hops),
             dropped=frozenset(n for n in self.dropped | other.dropped if n >= first_version),
             access=latest_entries(self.access, other.access),
             names=self.names | other.names,

@@ -1,9 +1,11 @@
 """The calls that a replica answers."""
 
+import hashlib
 from typing import Annotated, TypeAlias
 
 import msgspec
 
+from hopfleet.core.pruning import PRUNED, without_hops
 from hopfleet.net import PLANNERS, Method, Role
 from hopfleet.store.marks import Bundle, Marks, Segment
 
@@ -72,11 +74,20 @@ class Wanted(msgspec.Struct, array_like=True):
     sequences: list[SequenceNumber]
 
 
-class Index(msgspec.Struct, frozen=True):
+class Index(msgspec.Struct, frozen=True, omit_defaults=True):
     """A bundle's contents. Its own checksum is the bundle's digest."""
 
     folders: list[RelativePath]
     files: dict[RelativePath, tuple[int, str]]  # size and SHA-256
+    is_pruned: bool = False  # this copy of a map has no hop results; no part of the digest
+
+    @property
+    def held(self) -> dict[str, tuple[int, str]]:
+        """The files of this copy."""
+        if not self.is_pruned:
+            return self.files
+        kept = {name: self.files[name] for name in without_hops(self.files)}
+        return kept | {PRUNED: (0, hashlib.sha256().hexdigest())}
 
 
 class Place(msgspec.Struct, array_like=True):

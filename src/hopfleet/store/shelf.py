@@ -12,6 +12,7 @@ from typing import TypeVar
 import msgspec
 
 from hopfleet.core import durable
+from hopfleet.core.pruning import HOPS, PRUNED
 from hopfleet.store import files
 from hopfleet.store.errors import Corrupt
 from hopfleet.store.marks import DRAFT, MAP, Bundle, Marks
@@ -101,7 +102,7 @@ class Shelf:
         index = _read_index(self.folder(place.bundle), place.bundle)
         data = (self.content(place.bundle) / place.path).read_bytes()
         measured = len(data), hashlib.sha256(data).hexdigest()
-        if index is None or index.files.get(place.path) != measured:
+        if index is None or index.held.get(place.path) != measured:
             raise Corrupt(f"{place.bundle.name}/{place.path} is damaged")
         return data
 
@@ -140,7 +141,7 @@ class Shelf:
         with files.pinned(staged):
             self._adopt_drafts(offer, staged)
             unfinished = {}
-            for name, (size, _) in index.files.items():
+            for name, (size, _) in index.held.items():
                 with durable.opened(staged / _CONTENT / name, os.O_CREAT) as descriptor:
                     if (arrived := os.fstat(descriptor).st_size) < size:
                         unfinished[name] = arrived
@@ -159,6 +160,8 @@ class Shelf:
             if not marks.keeps(bundle):
                 self._verified.pop(bundle, None)
                 files.remove_if_idle(self.folder(bundle), self.scratch)
+            elif bundle.kind == MAP and bundle.number < marks.first_with_hops:
+                self._prune_hops(bundle)
         for path in self._damaged.glob("*"):
             with suppress(msgspec.ValidationError):
                 bundle = Bundle.parse(path.name.partition("-")[0])
@@ -167,18 +170,27 @@ class Shelf:
         for path in self.scratch.iterdir():
             files.remove_if_idle(path, self.scratch)
 
+    def _prune_hops(self, bundle: Bundle) -> None:
+        if parts := list((self.content(bundle) / HOPS).glob("*")):
+            with files.unless_unwritable(), files.held_if_idle(self.folder(bundle)) as is_idle:
+                if is_idle:
+                    (self.content(bundle) / PRUNED).touch()
+                    durable.sync(self.content(bundle))
+                    for part in parts:
+                        part.unlink(missing_ok=True)
+
     def _adopt_drafts(self, offer: Offer, staged: Path) -> None:
         """Link the map's files that a sound draft has, unless they have begun to arrive."""
-        lacking = [name for name in offer.index.files if not (staged / _CONTENT / name).exists()]
+        lacking = [name for name in offer.index.held if not (staged / _CONTENT / name).exists()]
         for draft in self.bundles() if offer.bundle.kind == MAP and lacking else ():
             if draft[:2] == (DRAFT, offer.bundle.number) and (index := self.sound_index(draft)):
                 for name in lacking:
-                    if index.files.get(name) == offer.index.files[name]:
+                    if index.held.get(name) == offer.index.held[name]:
                         with suppress(FileExistsError, FileNotFoundError):
                             os.link(self.content(draft) / name, staged / _CONTENT / name)
 
     def _shelve(self, offer: Offer, staged: Path) -> None:
-        _each(durable.sync, staged / _CONTENT, [*offer.index.files, *offer.index.folders, "."])
+        _each(durable.sync, staged / _CONTENT, [*offer.index.held, *offer.index.folders, "."])
         durable.replace(staged / _INDEX, msgspec.json.encode(offer.index))
         states = list(_states(staged, offer.index))
         durable.make_folder(self._bundles)
@@ -195,7 +207,7 @@ def _read_index(folder: Path, bundle: Bundle) -> Index | None:
     with suppress(FileNotFoundError, ValueError):
         index = msgspec.json.decode((folder / _INDEX).read_bytes(), type=Index)
         if digest_of(index) == bundle.digest:
-            return index
+            return Index(index.folders, index.files, (folder / _CONTENT / PRUNED).exists())
     return None
 
 
@@ -208,7 +220,7 @@ def _describe(content: Path) -> Index:
 
 
 def _matches(folder: Path, index: Index) -> bool:
-    return _each(_measure, folder / _CONTENT, index.files) == list(index.files.values())
+    return _each(_measure, folder / _CONTENT, index.held) == list(index.held.values())
 
 
 def _each(work: Callable[[Path], T], content: Path, names: Iterable[str]) -> list[T]:
@@ -217,7 +229,7 @@ def _each(work: Callable[[Path], T], content: Path, names: Iterable[str]) -> lis
 
 
 def _states(folder: Path, index: Index) -> Iterator[tuple[int, int, int]]:
-    for name in index.files:
+    for name in index.held:
         status = (folder / _CONTENT / name).stat()
         yield status.st_ino, status.st_size, status.st_ctime_ns
 
@@ -228,4 +240,5 @@ def _measure(path: Path) -> tuple[int, str]:
 
 
 def digest_of(index: Index) -> str:
-    return hashlib.sha256(msgspec.json.encode(index, order="deterministic")).hexdigest()[:32]
+    whole = Index(index.folders, index.files)
+    return hashlib.sha256(msgspec.json.encode(whole, order="deterministic")).hexdigest()[:32]

@@ -58,7 +58,7 @@ async def download_part(
 ) -> Bundle:
     """Some of a bundle's files, as a bundle of their own."""
     whole = await source.call(protocol.READ_INDEX, bundle, INSTALL_S)
-    index = Index(whole.folders, {name: file for name, file in whole.files.items() if only(name)})
+    index = Index(whole.folders, {name: file for name, file in whole.held.items() if only(name)})
     offer = Offer(bundle._replace(digest=digest_of(index)), index)
 
     def read(place: Place) -> Awaitable[bytes]:
@@ -70,15 +70,16 @@ async def download_part(
 
 async def mend(remnants: list[tuple[Client, Remnant]], bundle: Bundle, shelf: Shelf) -> bool:
     """Put a bundle together from damaged copies, if each of its files is sound in one of them."""
-    if (index := next((each.index for _, each in remnants if each.index), None)) is None:
+    indexes = (each.index for _, each in remnants if each.index)
+    if (index := max(indexes, key=lambda each: each.is_pruned, default=None)) is None:
         return False
     sources = {
         path: (client, remnant.name)
         for client, remnant in remnants
         for path, measure in remnant.found.files.items()
-        if index.files.get(path) == measure
+        if index.held.get(path) == measure
     }
-    if len(sources) < len(index.files):
+    if len(sources) < len(index.held):
         return False
 
     def read(place: Place) -> Awaitable[bytes]:
@@ -118,7 +119,7 @@ async def upload(shelf: Shelf, offer: Offer, sink: Client) -> Progress:
 def _places(offer: Offer, unfinished: dict[str, int]) -> Iterator[Place]:
     """Each file's chunks go in order, so that its size says how much of it has arrived."""
     for path, arrived in unfinished.items():
-        for offset in range(arrived, offer.index.files[path][0], protocol.CHUNK_BYTES):
+        for offset in range(arrived, offer.index.held[path][0], protocol.CHUNK_BYTES):
             yield Place(offer.bundle, path, offset)
 
 

@@ -11,6 +11,7 @@ import pyarrow.parquet as pq
 
 from hopfleet.core.findings import NO_PREFIX, Findings, Purpose
 from hopfleet.core.probes import PORT_UNREACHABLE, Method, Outcome
+from hopfleet.core.pruning import HOPS
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import (
     GOLDEN,
@@ -26,7 +27,7 @@ from hopfleet.maps.arrays import (
 )
 from hopfleet.maps.building.compact import AddressBook
 from hopfleet.maps.building.selection import Selection
-from hopfleet.maps.hops import HOPS, Outdated, flow_hashes, flow_keys
+from hopfleet.maps.hops import Outdated, flow_hashes, flow_keys
 from hopfleet.maps.labels import Labels, words
 from hopfleet.maps.sightings import AS_TARGET, NO_HOP, Answers, Habits, Sightings, merge, sight
 from hopfleet.maps.spelling import address_column

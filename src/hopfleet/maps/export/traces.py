@@ -18,8 +18,8 @@ import pyarrow.parquet as pq
 
 from hopfleet.core import addresses
 from hopfleet.core.probes import PORT_UNREACHABLE, Method
+from hopfleet.core.pruning import HOPS
 from hopfleet.maps.arrays import Array, run_starts, to_numpy
-from hopfleet.maps.hops import HOPS
 from hopfleet.maps.pieces import (
     contents,
     each,
