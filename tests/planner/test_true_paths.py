@@ -6,7 +6,7 @@ import pytest
 
 from hopfleet.core.job import Budget, Settings
 from hopfleet.lab.emulator.drawing import Drawing
-from hopfleet.lab.emulator.tables import Hashed
+from hopfleet.lab.emulator.tables import Fate, Hashed, Source
 from hopfleet.maps.explain import detailed_route
 from hopfleet.maps.paths import routes
 from hopfleet.maps.reader import Map
@@ -66,3 +66,12 @@ def test_each_vantage_has_a_whole_flow_past_a_per_packet_balancer(tmp_path, seed
         drawing.link(f"core {branch}1 {branch}2 {branch}3 {branch}4 join")
     drawing.sites("join agg# edge#", 2, targets=150).set("core", hashed=Hashed.PACKET)
     assert play(drawing, tmp_path, seed, settings=tight(seed)).score.paths.accuracy.share == 1
+
+
+@seeds
+def test_a_path_to_a_loop_does_not_end_at_an_egress_on_the_way(tmp_path, seed):
+    """Its address and the next router's are the two ends of one link, as a loop's are."""
+    drawing = Drawing(seed=seed).sites("core out far agg# edge#", 4, targets=6)
+    drawing.sites("core out far agg# edge#", 2, targets=2, fates=[Fate.LOOP])
+    drawing.set("out", source=Source.TO_DESTINATION)
+    assert play(drawing, tmp_path, seed).score.paths.accuracy.share == 1

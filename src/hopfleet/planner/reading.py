@@ -63,7 +63,7 @@ class Reading:
             return True
         if tree.loops and last == free and (after := self.replies[last]).node is not goal:
             passed = [reply.node for h, reply in self.replies.items() if h <= hop]
-            return after.node in passed or self._is_way_back(at, after)
+            return after.node in passed or self._is_way_back(at, after, last)
         if last or at.node in tree.next:
             return False
         if free >= self.beyond or free == hop + 1:
@@ -71,6 +71,13 @@ class Reading:
         trace = self._trace(before=free)
         trace.top = max(trace.top, hop)  # a walk may come there by inference
         return ends.falls_silent(trace, self.look(at))
+
+    def may_turn_back(self, at: Interface, hop: int) -> bool:
+        """Whether it takes a probe two hops on to tell."""
+        if not self._tree.loops or hop + 2 in self._flow.results:
+            return False
+        after, is_known = self.replies.get(hop + 1), at in self._tree.destination.last_hops
+        return bool(after and not is_known and share_a_link(at.address, after.address))
 
     def look(self, at: Interface | None) -> int:
         """The silent hops that end a path after a router: as many as the census can see past,
@@ -147,11 +154,12 @@ class Reading:
                 return False
         return not is_refused or flow.target == tracer.flows.address(flow.prefix)
 
-    def _is_way_back(self, at: Interface, after: Interface) -> bool:
-        """In a loop, the two ends of one link. But where the router before the last hop answers
-        from its egress, the way in looks the same."""
+    def _is_way_back(self, at: Interface, after: Interface, hop: int) -> bool:
+        """In a loop, the two ends of one link, and then no new router. But where the one before the
+        last hop answers from its egress, the way in looks the same."""
         last_hops = self._tree.destination.last_hops
-        if not share_a_link(at.address, after.address):
+        goes_on = self.replies.get(hop + 1, at).identity != at.identity
+        if (goes_on and at not in last_hops) or not share_a_link(at.address, after.address):
             return False
         ways_in = self._tree.goal.before if self._tree.goal else []
         is_egress = any(share_a_link(each.near.address, each.far.address) for each in ways_in)
