@@ -71,7 +71,7 @@ class Origins(msgspec.Struct, frozen=True):
     asns: bytes = b""  # 32 bits each, big-endian; 0 when unknown
 
 
-class Schedule(msgspec.Struct, frozen=True):
+class Schedule(msgspec.Struct, frozen=True, omit_defaults=True):
     every_s: float  # between the starts of rounds; 0 for only on request
     keep_maps: int
     keep_hops: int | None = None  # how many of those keep their hop results, if not all
