@@ -215,3 +215,11 @@ def test_a_vantage_that_sent_nothing_past_a_per_packet_balancer_gets_a_whole_flo
     hops = [set(hop.split("|")) for hop in path_of(sketch.build(tmp_path), 1, 0).split()[2:5]]
     flows = [("3", "30", "40"), ("4", "31", "41")]
     assert any(all(map(set.__contains__, hops, flow)) for flow in flows)
+
+
+def test_a_router_that_uneven_per_packet_branches_hid_from_a_walk_is_put_back(sketch, tmp_path):
+    take_turns(sketch, 0, [1, 2, 30, 40, 60, 70], [1, 2, 4, 30, 40, 60, 70])
+    sketch.onward(0, [1, 2, 30, 60, 70])  # hop 4 by the longer branch, and hop 5 by the shorter
+    sketch.join(0, 1, [11, 2])
+    hops = path_of(sketch.build(tmp_path), 1, 0).split()
+    assert [hop.split("|")[0] for hop in hops] == ["11", "2", "30", "40", "60", "70"]

@@ -370,6 +370,14 @@ class Merges:
 
 
 @dataclass(frozen=True)
+class Shortcuts:
+    """Pairs that packets on a shorter and a longer branch made up, and the router between them."""
+
+    key: Array = field(default_factory=_no_rows)  # near, far
+    between: Array = field(default_factory=_no_rows)
+
+
+@dataclass(frozen=True)
 class Aliases:
     address: Array
     signals: Array
@@ -542,6 +550,7 @@ class Index:
     aliases: Aliases
     # A map may lack the tables from here on.
     stand_ins: StandIns = field(default_factory=StandIns)
+    shortcuts: Shortcuts = field(default_factory=Shortcuts)
     identities: Identities = field(default_factory=Identities)
     bases: Bases = field(default_factory=Bases)
     dead_ends: DeadEnds = field(default_factory=DeadEnds)

@@ -3,14 +3,24 @@
 A path there lists the interfaces of all branches, so that one flow runs through.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from itertools import permutations
 
 import numpy as np
 
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import Array, components, distinct, first_rows, hashed, last_rows
+from hopfleet.maps.arcs import arcs_between, rows_under
+from hopfleet.maps.arrays import (
+    NONE,
+    Array,
+    components,
+    distinct,
+    find,
+    first_rows,
+    hashed,
+    last_rows,
+)
 from hopfleet.maps.building.branching.nodes import heard_for
 from hopfleet.maps.building.branching.steps import find_circling
 
@@ -24,6 +34,29 @@ def find_wavering(index: ix.Index) -> ix.Wavering:
     return ix.Wavering(np.setdiff1d(heard_for(index, ends > 0), circling))
 
 
+def find_shortcuts(index: ix.Index) -> ix.Shortcuts:
+    """Where branches differ by one hop, the chain a x b answers with a or x at one hop, and with x
+    or b at the next. So an address that one flow met at both lies between the others."""
+    replies, links, node = index.replies, index.links, index.nodes.node
+    doubted = links.take((links.doubt == ix.PER_PACKET) & (links.gap == 0))
+    rows = replies.sent_by(np.append(doubted.near, doubted.far))
+    rows = rows[replies.outcome(rows) == Outcome.TIME_EXCEEDED]
+    met = replies.take(rows[~index.prefixes.loops(ix.high(replies.key[rows]))])
+    flow = np.unique(hashed(met.key >> 16, met.flow), return_inverse=True)[1]
+    seen = distinct(ix.pair_key(flow << 7 | ix.hop_of(met.key), met.address))
+    twice = seen[find(seen, seen + (1 << 32)) != NONE]
+    owners, before = rows_under(seen, ix.high(twice))
+    which, after = rows_under(seen, ix.high(twice[owners]) + 1)
+    a, x, b = map(ix.low, (seen[before[which]], twice[owners[which]], seen[after]))
+    # Branches that lie side by side are met in both orders.
+    pairs = ix.pair_key(doubted.near, doubted.far)
+    is_chain = ~np.isin(ix.pair_key(x, a), pairs) & ~np.isin(ix.pair_key(b, x), pairs)
+    is_chain &= (node[a] != node[x]) & (node[x] != node[b])
+    chains = np.flatnonzero(is_chain & (arcs_between(index, a, b, np.array(0)) == NONE))
+    chains = chains[first_rows(ix.pair_key(a, b)[chains])]
+    return ix.Shortcuts(ix.pair_key(a, b)[chains], x[chains].astype(np.int32))
+
+
 def find_merges(links: ix.Links, replies: ix.Replies) -> ix.Merges:
     doubted = links.take((links.doubt == ix.PER_PACKET) & (links.gap == 0))
     before = _grouped(doubted.far, doubted.near)
@@ -35,7 +68,8 @@ def find_merges(links: ix.Links, replies: ix.Replies) -> ix.Merges:
         for interfaces in layer:
             rivals.remove(interfaces)
             branches = _follow(interfaces, before) & wavering
-            forks = {each for a, b in permutations(interfaces, 2) for each in before[a] & before[b]}
+            ways_out = Counter(each for k in interfaces for each in before[k])
+            forks = {each for each, count in ways_out.items() if 2 * count > len(interfaces)}
             found = _follow(branches, balancers) if branches else forks
             balancers |= dict.fromkeys(interfaces, found)
             rows += [(each, *pair) for each in found for pair in permutations(interfaces, 2)]

@@ -199,7 +199,7 @@ static Silences judge_silences(const Listing *path, const Results results[3]) {
     later = in_later_turns(path, results, path->p->base);
     sure |= (base->placed | (base->missed & inner)) & ~(against | grafted | later);
 
-    Columns doubted = silent & ~sure;
+    Columns doubted = silent & ~sure & from_on(1); /* the builder has judged the gateway */
     if (doubted && !is_shifted(path, tree->heard) && !is_shifted(path, base->heard))
         doubted &= against | disputed(path) | dead | ~path->planned |
                    (bypassed & rivalled(path, path->listed));

@@ -86,6 +86,17 @@ static void follow_steps(const Pair *p, Cells *cells) {
     go_on(p, cells, graft == WIDTH ? NONE : find(&ix->onward_key, KEY(p->tree, cells->at[graft])));
 }
 
+/* Puts back the routers that a walk has skipped behind a per-packet balancer. */
+static void undo_shortcuts(const Index *ix, Cells *cells) {
+    for (int column = cells->length - 1; column > 0 && cells->length < MAX_HOP_LIMIT; column--) {
+        int32_t *far = cells->at + column;
+        Id row = *far < 0 || far[-1] < 0 ? NONE : find(&ix->shortcuts_key, KEY(far[-1], *far));
+        if (row == NONE || passes(cells, at(&ix->shortcuts_between, row))) continue;
+        memmove(far + 1, far, (cells->length++ - column) * sizeof *far);
+        *far = at(&ix->shortcuts_between, row);
+    }
+}
+
 /* Whether the third of three hops in a row may be back at the first one's router. */
 static bool turns_back(const Index *ix, const int32_t *hops) {
     const Column *router =
@@ -134,6 +145,7 @@ static Id face_of(const Pair *p, Id address, Id otherwise) {
 /* With stand-ins. A spine whose end is not known ends with UNKNOWN. */
 static void walk(const Pair *p, Cells *cells) {
     follow_steps(p, cells);
+    undo_shortcuts(p->ix, cells);
     if (has_branches(p->ix) && !p->loops) cut_detour(p, cells);
     ANSWERING(column, cells)
         if (!has_branches(p->ix) || at(&p->ix->nodes_has_faces, cells->at[column]))

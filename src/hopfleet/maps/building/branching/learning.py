@@ -24,7 +24,7 @@ from hopfleet.maps.building.branching.steps import (
     with_twin_ends,
 )
 from hopfleet.maps.building.branching.turning import turn_off
-from hopfleet.maps.building.merges import find_wavering
+from hopfleet.maps.building.merges import find_shortcuts, find_wavering
 from hopfleet.maps.building.responders import find_responders
 
 
@@ -49,7 +49,7 @@ def with_branches(index: ix.Index, identity: Array, pool: Executor) -> ix.Index:
     faces, has_faces = find_faces(node, index.links, views)
     index = replace(index, nodes=ix.Nodes(node, has_faces), arcs=arcs, bundles=bundles, faces=faces)
     index = replace(index, entrances=find_entrances(index.links, len(node)))
-    index = replace(index, responders=find_responders(index, pool))
+    index = replace(index, responders=find_responders(index, pool), shortcuts=find_shortcuts(index))
     taken = find_taken(index, pool)
     steps, flows = find_steps(index, taken, with_twin_ends(index, ends), pool)
     index = turn_off(mend(replace(index, steps=steps), flows))
