@@ -45,7 +45,7 @@ async def last_map(
     only = _is_planned_from if is_cached else None
     try:
         directory = await held.enter_async_context(store.open_map(version, only))
-        Map(directory)
+        Map(directory, lazy=True)  # the store has checked every byte
     except (InputError, NotKept) as error:  # such as a format from before an upgrade
         log.warning("this round does without the last map: %s", error)
         return None
