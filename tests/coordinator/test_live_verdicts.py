@@ -8,7 +8,7 @@ from types import SimpleNamespace
 import pytest
 
 from hopfleet.control.tenure import TERM_S
-from hopfleet.coordinator import calls, worker
+from hopfleet.coordinator import calls, roles
 from hopfleet.coordinator.state import State
 from hopfleet.core.errors import HopfleetError
 from hopfleet.net import Refused, Unavailable
@@ -18,7 +18,7 @@ from hopfleet.net import Refused, Unavailable
 def test_a_failed_trace_is_final_only_if_its_shard_still_reaches_the_fleet(is_cut_off, answer):
     tenure = SimpleNamespace(held_until=time.monotonic() + 1)
     failed = SimpleNamespace(done=True, value=HopfleetError("the agent of oslo is down"))
-    shard = object.__new__(worker._ShardWorker)
+    shard = object.__new__(roles._ShardRole)
     shard.mandate, shard._traces = SimpleNamespace(state=State(), tenure=tenure), 0
     shard.planner = SimpleNamespace(trace=lambda *_: failed)
 
@@ -35,10 +35,10 @@ def test_a_failed_trace_is_final_only_if_its_shard_still_reaches_the_fleet(is_cu
 
 @pytest.mark.parametrize(("ago_s", "answer"), [(0, Unavailable), (9, Unavailable), (11, Refused)])
 def test_nor_if_its_agents_may_not_be_back_after_an_outage(monkeypatch, ago_s, answer):
-    monkeypatch.setattr(worker, "monotonic", lambda: now)
+    monkeypatch.setattr(roles, "monotonic", lambda: now)
     tenure = SimpleNamespace(held_until=0)
     failed = SimpleNamespace(done=True, value=HopfleetError("the agent of oslo is down"))
-    shard = object.__new__(worker._ShardWorker)
+    shard = object.__new__(roles._ShardRole)
     shard.mandate, shard._traces = SimpleNamespace(state=State(), tenure=tenure), 0
     shard.planner = SimpleNamespace(trace=lambda *_: failed)
     now = 100
@@ -52,8 +52,8 @@ def test_nor_if_its_agents_may_not_be_back_after_an_outage(monkeypatch, ago_s, a
 
 def test_a_trace_that_has_run_out_of_time_is_not_tried_again(monkeypatch):
     clock = itertools.count(100, 10)
-    monkeypatch.setattr(worker, "monotonic", lambda: next(clock))
-    shard = object.__new__(worker._ShardWorker)
+    monkeypatch.setattr(roles, "monotonic", lambda: next(clock))
+    shard = object.__new__(roles._ShardRole)
     shard.mandate, shard._traces, shard._lapsed_at = SimpleNamespace(state=State()), 0, 120
     shard.planner = SimpleNamespace(trace=lambda *_: SimpleNamespace(done=False))
     with pytest.raises((Refused, Unavailable)) as caught:

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from hopfleet.coordinator import calls, worker
+from hopfleet.coordinator import calls, roles
 from hopfleet.net import Unavailable
 
 
@@ -18,10 +18,10 @@ def test_a_trace_past_the_limit_may_be_tried_again():
     )
 
     def trace():
-        return worker._ShardWorker._trace(shard, calls.Trace("v0", bytes(16)), None)
+        return roles._ShardRole._trace(shard, calls.Trace("v0", bytes(16)), None)
 
     async def crowd():
-        running = asyncio.gather(*(trace() for _ in range(worker.MAX_TRACES)))
+        running = asyncio.gather(*(trace() for _ in range(roles.MAX_TRACES)))
         await asyncio.sleep(0)
         with pytest.raises(Unavailable, match="running already"):
             await trace()

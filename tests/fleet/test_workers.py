@@ -5,20 +5,24 @@ import shutil
 import signal
 import threading
 import time
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 import psutil
 import pytest
 
 from hopfleet.control.tenure import TERM_S
+from hopfleet.coordinator import calls
 from hopfleet.coordinator.state import KEEPERS, PAIRED_FROM
+from tests.fleet.conftest import Site
 from tests.fleet.flawed import SLOW_START_S
 from tests.support.deployment import CONFIG, HOPFLEET, Deployment
 from tests.support.etcd import needs_etcd
+from tests.support.machines import HOSTS, Machines, private_network
 from tests.support.rounds import assert_sound
 
-ROOM = "--cores=4"
+ROOM, SLOWLY = "--cores=4", "[job]\nrate = 10"
 STEADY = str(Path(__file__).with_name("flawed.py")), "never_feels_slow"
 
 
@@ -127,6 +131,26 @@ def test_work_leaves_a_worker_that_is_slow_or_frozen(site):
     fleet.until(lambda status: shards_by_worker(status).get("y"))
     until_probing(fleet)
     assert not len(site.emulator.counters().overruns)
+
+
+@needs_etcd
+def test_a_worker_that_is_cut_off_in_any_way_loses_its_work_and_then_gets_it_back(tmp_path):
+    with private_network(HOSTS | {"x": "192.0.2.4"}) as spaces, ExitStack() as stack:
+        fleet = Machines(site := Site(tmp_path, stack), spaces)
+        (config := tmp_path / "fleet.toml").write_text(config.read_text().replace("[job]", SLOWLY))
+        fleet.start_worker("x", ROOM, "--port=7400", program=STEADY)
+        fleet.until(shards_by_worker)
+        fleet.operator().ask(calls.COMMAND, calls.Command.RELOAD)
+        fleet.operator().ask(calls.COMMAND, calls.Command.START)
+        for cut in partial(fleet.cut, "x", *"abc"), partial(fleet.cut, "x", *"bc"), None:
+            fleet.until(lambda status: shards_by_worker(status).get("x"))
+            until_probing(fleet)
+            cut() if cut else fleet.deafen("x")
+            fleet.until(lambda status: busy(status) and "x" not in busy(status))
+            saved = fleet.until(bool).round.probes
+            fleet.until(lambda status, saved=saved: status.round.probes > saved + 5)
+            fleet.heal("x")
+        assert not len(site.emulator.counters().overruns)
 
 
 def test_probing_resumes_after_a_keepers_death_sooner_than_another_could_start(site):

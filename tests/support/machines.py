@@ -25,7 +25,7 @@ def ip(*lines, inside=None):
 
 
 @contextmanager
-def private_network():
+def private_network(hosts=HOSTS):
     """This thread, and all that it starts, see only a new bridge. Yield the replicas' spaces."""
     libc = ctypes.CDLL(None)
     if not all(map(shutil.which, ("ip", "nft"))):
@@ -37,12 +37,12 @@ def private_network():
             pytest.skip("needs the right to make network namespaces")
         stack.callback(libc.setns, home, CLONE_NEWNET)
         ip("link set lo up", "link add hub up type bridge", "address add 192.0.2.9/24 dev hub")
-        spaces = {name: f"hopfleet-{secrets.token_hex(4)}-{name}" for name in HOSTS}
+        spaces = {name: f"hopfleet-{secrets.token_hex(4)}-{name}" for name in hosts}
         for name, space in spaces.items():
             ip(f"netns add {space}")
             stack.callback(ip, f"netns delete {space}")
             ip(f"link add to-{name} up master hub type veth peer name eth0 netns {space}")
-            address = f"address add {HOSTS[name]}/24 dev eth0"
+            address = f"address add {hosts[name]}/24 dev eth0"
             ip("link set lo up", address, "link set eth0 up", inside=space)
         yield spaces
 
@@ -62,6 +62,14 @@ class Machines:
             site.start("coordinator", CONFIG, f"--name={name}", under=self._inside(name))
         for name in "v000", "v001", "v002":
             site.start("agent", CONFIG, f"--name={name}", "--receipts=receipts")
+
+    def start_worker(self, name, *options, **how):
+        self.site.start(
+            "worker", CONFIG, f"--name={name}", *options, under=self._inside(name), **how
+        )
+
+    def heal(self, name):
+        subprocess.run([*self._inside(name), "nft", "delete", "table", "ip", "cuts"], check=True)
 
     def _inside(self, name):
         return "ip", "netns", "exec", self._spaces[name]

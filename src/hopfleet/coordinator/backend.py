@@ -95,10 +95,10 @@ class FleetBackend:
         return None
 
     async def trace(self, vantage: str, target: addresses.Address, look: int = 0) -> list[Result]:
-        await _patiently(self._ask_for_workers)
+        await _patiently(self._ask_for_shard)
         return await _patiently(partial(self._trace, calls.Trace(vantage, target, look)))
 
-    async def _ask_for_workers(self) -> None:
+    async def _ask_for_shard(self) -> None:
         await (view := self._view).refresh()
         if view.state.duty:
             return
@@ -117,7 +117,7 @@ class FleetBackend:
 
 
 async def _patiently(attempt: Callable[[], Awaitable[T]]) -> T:
-    """Workers restart whenever a round begins or ends."""
+    """Shards restart whenever a round begins or ends."""
     deadline = time.monotonic() + START_S
     try:
         while time.monotonic() < deadline:

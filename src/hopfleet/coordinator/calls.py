@@ -1,4 +1,4 @@
-"""The remote calls that replicas and their workers answer, apart from the stores' own."""
+"""The remote calls that replicas, workers, shards and the keeper answer, apart from the stores'."""
 
 from typing import Annotated, cast
 
@@ -127,7 +127,7 @@ REACHES = Method("replica.reaches", str, bool, callers=_ROUTED)  # an address
 PASS_ON = Method("replica.pass_on", Passed, msgspec.Raw, callers=_ROUTED, max_bytes=MAX_NEWS_BYTES)
 COPY = Method("replica.copy", type(None), Copy)
 STAGE = Method("replica.stage", int, str)
-TAKE_INPUTS = Method("replica.take_inputs", type(None), bool)  # whether workers are due
+TAKE_INPUTS = Method("replica.take_inputs", type(None), bool)  # whether a shard is due
 
 CREW = Method("replica.crew", type(None), list[WorkerReport])
 JOIN = Method("replica.join", Joining, bool, callers={Role.WORKER})  # whether it is reached

@@ -34,7 +34,7 @@ NAME_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9_-]{0,62}$"  # of replicas and workers
 
 # Counted from a replica's `port`.
 _CONTROL_PORTS = 1, 2, 3
-_FIRST_WORKER_PORT = 4
+_FIRST_ROLE_PORT = 4
 
 _DEFAULTS = Settings()
 API_SUFFIX = ".api"  # after its replica's name
@@ -85,7 +85,7 @@ class Replica(msgspec.Struct, frozen=True):
     name: str
     address: str  # HOST:PORT, as the others reach it
     member: Member  # with the embedded control store, the first replica's `client` is its address
-    worker_port: int = 0  # the keeper's, and the shards' follow it; 0 for any free ones
+    role_port: int = 0  # the keeper's, and the shards' follow it; 0 for any free ones
     api: str | None = None
 
 
@@ -94,7 +94,7 @@ class Worker(msgspec.Struct, frozen=True):
 
     name: str
     address: str
-    worker_port: int  # as a replica's
+    role_port: int  # as a replica's
     cores: int | None  # None for all
 
 
@@ -141,7 +141,7 @@ class Config(msgspec.Struct, frozen=True, kw_only=True):
         """Where a replica or a worker runs the role that has this place in its duty."""
         machine = self.worker or self.replica(name)
         host, _ = split_address(machine.address)
-        return join_address(host, machine.worker_port and machine.worker_port + place)
+        return join_address(host, machine.role_port and machine.role_port + place)
 
     def control_store(self, near: str, *, alone: bool = False) -> ControlStore:
         """Through the member of the replica `near`, and unless `alone`, the others if it fails."""
@@ -202,7 +202,7 @@ def checked_url(url: str | None, place: str) -> str | None:
 class _ReplicaTable(msgspec.Struct, forbid_unknown_fields=True):
     name: Annotated[str, Meta(pattern=NAME_PATTERN)]
     host: str
-    port: Annotated[int, Meta(ge=1, lt=0xFFFF - _FIRST_WORKER_PORT - MAX_SHARDS)] = 7400
+    port: Annotated[int, Meta(ge=1, lt=0xFFFF - _FIRST_ROLE_PORT - MAX_SHARDS)] = 7400
     api: str | None = None
 
     def replica(self) -> Replica:
@@ -211,7 +211,7 @@ class _ReplicaTable(msgspec.Struct, forbid_unknown_fields=True):
             self.name,
             join_address(self.host, self.port),
             Member(self.name, client, peer, guard),
-            self.port + _FIRST_WORKER_PORT,
+            self.port + _FIRST_ROLE_PORT,
             self.api,
         )
 

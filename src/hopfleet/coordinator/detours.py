@@ -44,7 +44,7 @@ async def reaches(client: Client) -> bool:
         await client.call(calls.LEADS, None, REACH_S)
     except Unavailable:
         return False
-    except Refused:  # by a worker, which is an answer too
+    except Refused:  # by a shard, which is an answer too
         pass
     return True
 

@@ -179,7 +179,7 @@ class Fitness:
 class Lag:
     """How often another replica has said that it is fit, or able, since this one last did.
 
-    For a worker, whose replica may hang too hard to end it.
+    For a shard or keeper, whose replica may hang too hard to end it.
     """
 
     def __init__(self, replica: str) -> None:

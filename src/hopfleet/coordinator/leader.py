@@ -79,7 +79,7 @@ class Leader:
         pruning = _follow(
             lambda: (self._state.duty, self._state.unchecked, self._schedule), self._prune
         )
-        watches = self._keep_record(), self._keep_tally(), self._heed_workers(), self._vouch()
+        watches = self._keep_record(), self._keep_tally(), self._heed_shards(), self._vouch()
         doubts = self._await_unread(), self._heed_agents()
         await together([self._lead(), *doubts, *watches, saving, pruning])
 
@@ -164,7 +164,7 @@ class Leader:
                     await ask_shards(self._view)
                 await self._change(self._view.tallies.entered)
 
-    async def _heed_workers(self) -> NoReturn:
+    async def _heed_shards(self) -> NoReturn:
         """One that finds the job or a saved record lost on every replica sets the round aside."""
         while True:
             await asyncio.sleep(TALLY_S)
@@ -305,7 +305,7 @@ class Leader:
     async def _revise(
         self, state: State, chore: Callable[..., Awaitable[loading.Loaded]] = loading.revise
     ) -> tuple[Callable[[State], State], loading.Loaded]:
-        """How the record must change for workers to follow, and what was read."""
+        """How the record must change for shards to follow, and what was read."""
         change = await self._adopt(loaded := await self._chore("loader", chore, state), state)
         self._reread_at, revision = 0.0, secrets.randbits(63)
         return lambda state: replace(change(state), revision=revision), loaded

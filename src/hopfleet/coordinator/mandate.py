@@ -1,4 +1,4 @@
-"""A worker's right to grant, renewed from a thread that planning and recovery cannot hold up."""
+"""A shard's or keeper's right to grant, renewed by a thread that its work cannot hold up."""
 
 import asyncio
 import logging
@@ -32,7 +32,7 @@ FOLLOW_S = 0.5
 EAGER_S = 0.05  # while the round has no keeper
 MOST_LAG = 20  # of its replica; the replica itself would have acted long before
 STUCK_S = 120.0  # far beyond a planner's longest step
-RECOVERY_S = 3600.0  # the same for a worker's start, while that keeps a core busy
+RECOVERY_S = 3600.0  # the same for its start, while that keeps a core busy
 IDLE_SHARE = 0.02  # of a core: a process that only waits uses less
 
 # Nothing of other shards, or the store's load would grow with the square of their number.
@@ -45,7 +45,7 @@ class Mandate:
     """Ends the process as soon as another holds its role, or its round is over.
 
     Authority also lapses when the fleet's state cannot be read. That is what bounds the delay of
-    a pause or a budget cut by one term, even for a worker that is cut off.
+    a pause or a budget cut by one term, even for a holder that is cut off.
     """
 
     tenure: Tenure
@@ -53,11 +53,11 @@ class Mandate:
 
     def __init__(self, config: Config, seat: Seat, duty: Duty) -> None:
         self.keeper: str | None = None  # its address
-        self.revision = -1  # of the job that the worker follows; the worker sets it
+        self.revision = -1  # of the job that the holder follows; the holder sets it
         self.is_ready = False
         self._config, self._seat, self._duty = config, seat, duty
         self._confirmed_until = -math.inf
-        self._pause = Pause()  # the last order when the worker began
+        self._pause = Pause()  # the last order when the holder began
         self._missed = 0  # pulses in a row
         self._is_recovering = True  # until the first
         self._claimed: Future[None] = Future()
@@ -131,7 +131,7 @@ class Mandate:
                 if not self._config.worker and await lag.read(control) > MOST_LAG:
                     stop("its replica is in trouble, and others are not")
                 if not self._claimed.done():
-                    self.revision = state.revision  # the worker has yet to read the job
+                    self.revision = state.revision  # the holder has yet to read the job
                     self._claimed.set_result(None)
                 # An old copy of the record may not know of a pause.
                 paused = state.paused or (self._pause.on and self._pause > state.pause)

@@ -20,8 +20,8 @@ from hopfleet.coordinator.fitness import CHECK_S, FAR_S, PATIENCE, try_disk
 from hopfleet.coordinator.machines import Speedometer, this_machine
 from hopfleet.coordinator.processes import ForkServer
 from hopfleet.coordinator.replica import Note
+from hopfleet.coordinator.roles import start_role
 from hopfleet.coordinator.state import Duty
-from hopfleet.coordinator.worker import start_role
 from hopfleet.core.directory import Directory
 from hopfleet.core.release import RELEASE
 from hopfleet.net import Client, Peer, Refused, Server, Unavailable

@@ -19,7 +19,7 @@ from hopfleet.maps.manifest import Manifest, read_manifest
 from hopfleet.store import Highest, Lost, NotKept, Store
 
 SCHEDULE_S = 5.0  # to read it again; a job may have to wait for the replica with its last copy
-EPOCHS_LOST = 1_000  # a round takes one for each start of a worker
+EPOCHS_LOST = 1_000  # a round takes one for each start of a shard
 MAPS_LOST = 10_000  # at most, for each round: no agent can use up all numbers
 
 log = logging.getLogger(__name__)

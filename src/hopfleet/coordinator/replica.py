@@ -1,4 +1,4 @@
-"""A coordinator replica: a result store, a relay, a candidate for leader, a host for workers."""
+"""A coordinator replica: a result store, a relay, a candidate for leader, a host for shards."""
 
 import asyncio
 import logging
@@ -26,11 +26,11 @@ from hopfleet.coordinator.growth import until_all_are_up
 from hopfleet.coordinator.leader import Leader
 from hopfleet.coordinator.processes import ForkServer, Process
 from hopfleet.coordinator.proxy import mount_proxy
+from hopfleet.coordinator.roles import start_role
 from hopfleet.coordinator.roster import Basis, Roster, store_list
 from hopfleet.coordinator.state import LEADER, STATE_KEY, Duty, Seat, succession
 from hopfleet.coordinator.status import gather_identities, gather_status
 from hopfleet.coordinator.view import View
-from hopfleet.coordinator.worker import start_role
 from hopfleet.core.directory import Directory
 from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.job import Copy
@@ -134,7 +134,7 @@ class _Replica:
                         self._watch_own_member(),
                         self._children.watch(),
                         self._stand_for_leader(),
-                        self._host_workers(),
+                        self._host_roles(),
                         self._hold_final_map(),
                         self._keep_telling(tell),
                     )
@@ -300,7 +300,7 @@ class _Replica:
     def _duty(self) -> Duty | None:
         return None if self._fitness.stands_aside else self._view.duty
 
-    async def _host_workers(self) -> NoReturn:
+    async def _host_roles(self) -> NoReturn:
         while True:
             duty = self._duty
             async with asyncio.TaskGroup() as group:
@@ -312,21 +312,21 @@ class _Replica:
                     task.cancel()
 
     async def _cover(self, duty: Duty, role: str) -> None:
-        """Start a worker whenever the role is vacant, even if our own frozen one holds it."""
+        """Start a process whenever the role is vacant, even if our own frozen one holds it."""
         async with asyncio.TaskGroup() as group:
-            worker: asyncio.Task[None] | None = None
+            process: asyncio.Task[None] | None = None
             while True:
                 vacancy = await wait_for_vacancy(self._view.mirror, role, early=True)
                 await asyncio.sleep(self._turn(duty, role) * STAGGER_S)
                 if not (await self._still_vacant(vacancy) and await self._is_record_sound()):
                     await asyncio.sleep(GLANCE_S)
                     continue
-                if worker:
-                    worker.cancel()
-                    await asyncio.wait([worker])
+                if process:
+                    process.cancel()
+                    await asyncio.wait([process])
                 if not await self._crew.place(duty, vacancy):
                     starting = start_role(self._children, self._config, self._name, duty, vacancy)
-                    worker = group.create_task(starting)
+                    process = group.create_task(starting)
                 await asyncio.sleep(TERM_S)  # its time to claim the role
 
     def _turn(self, duty: Duty, role: str) -> int:

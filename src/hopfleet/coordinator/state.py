@@ -73,7 +73,7 @@ class Round(msgspec.Struct, frozen=True):
 
 
 class Duty(NamedTuple):
-    """What a set of workers is started for."""
+    """What a keeper and its shards are started for."""
 
     round: int
     shards: int
@@ -94,7 +94,7 @@ class State(msgspec.Struct, frozen=True):
     round: Round | None = None  # the latest
     manifest: Manifest | None = None  # of the latest map, abridged
     empty: int = 0  # the last round, if it traced nothing and so left `manifest` as it was
-    revision: int = 0  # changes when workers have to read the job again
+    revision: int = 0  # changes when shards have to read the job again
     paused: bool = False
     pause: Pause = Pause()  # the last order that `paused` has followed
     stuck: str | None = None  # why the round is getting nowhere
@@ -231,7 +231,7 @@ def twin_of(role: str) -> str:
 def succession(duty: Duty, role: str, seats: Mapping[str, Seat], replicas: list[str]) -> list[str]:
     """The order in which replicas try for a vacant role.
 
-    Its last host may have failed with all its workers. Those are dealt out to the replicas with
+    Its last host may have failed with all its roles. Those are dealt out to the replicas with
     the fewest, so that the next failure does not take most shards.
     """
     hosts = {r: seat.replica for r, seat in seats.items() if seat.is_of(duty)}

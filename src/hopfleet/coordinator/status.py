@@ -32,10 +32,10 @@ async def ask_shards(view: View) -> list[calls.ShardReport]:
     """The shards that answer in time. The view's tallies take note of them."""
     round = view.directory().round
     answers = await view.ask_shards(calls.SHARD_STATUS, STATUS_TIMEOUT_S)
-    workers = [answer for answer in answers if answer]
+    reports = [answer for answer in answers if answer]
     if round < STANDBY:
-        view.tallies.note(round, [worker.shard for worker in workers])
-    return workers
+        view.tallies.note(round, [each.shard for each in reports])
+    return reports
 
 
 async def ask_replicas(view: View) -> list[calls.Health]:
@@ -101,10 +101,10 @@ async def _refresh(view: View) -> None:
 async def gather_status(view: View) -> FleetStatus:
     await _refresh(view)
     config, state, seats, leader = view.config, view.state, view.shards(), view.seats.get(LEADER)
-    workers, healths, (crew, releases), _ = await asyncio.gather(
+    reports, healths, (crew, releases), _ = await asyncio.gather(
         ask_shards(view), ask_replicas(view), _ask_crew(view), _spread_counts(view, state.round)
     )
-    shards = [worker.shard for worker in workers]
+    shards = [each.shard for each in reports]
     alive = {name for shard in shards for name in shard.agents}
     deaf = {name for shard in shards for name in shard.deaf}
     blind = {name for shard in shards for name in shard.blind}
@@ -116,10 +116,10 @@ async def gather_status(view: View) -> FleetStatus:
         next_round=state.next_start(every_s) or None,
         paused=state.paused,
         problem=_problem(state, config.replicas, healths) or flapping(shards) or _unfit(crew),
-        share=workers[0].share if workers else config.job.share,
+        share=reports[0].share if reports else config.job.share,
         agents=[
             AgentStatus(name, name in alive, name in deaf, name in blind, releases.get(name))
-            for each in workers[:1]
+            for each in reports[:1]
             for name in each.vantages
         ],
         replicas=[

@@ -22,7 +22,7 @@ ASK_TIMEOUT_S = 1.0
 
 
 class View:
-    """A cached copy, good for finding workers. No promise rests on it."""
+    """A cached copy, good for finding shards. No promise rests on it."""
 
     def __init__(self, config: Config, replica: str) -> None:
         self.config, self.replica = config, replica
@@ -63,7 +63,7 @@ class View:
 
     @property
     def duty(self) -> Duty | None:
-        """A fleet that stops after one round keeps no workers for live traces."""
+        """A fleet that stops after one round keeps no shards for live traces."""
         duty, stops = self.state.duty, self.config.only_round and not self.config.stay
         return None if duty and duty.standby and stops else duty
 

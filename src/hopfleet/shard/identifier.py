@@ -67,8 +67,9 @@ class Identifier:
     def inherit(self, job: Job, saved: Ties, saved_hosts: Ties) -> Ties:
         """More that another keeper has published, before any is weighed. Return the new ties."""
         self.first |= (ties := _without_gains(_led_by_listed(saved, job), job))
-        hosts = self.first_hosts | saved_hosts
-        self.first_hosts = {piece: host for piece, host in hosts.items() if host != piece}
+        self.first_hosts |= saved_hosts
+        for piece in (piece for piece, host in saved_hosts.items() if host == piece):
+            del self.first_hosts[piece]
         self._hosts, self._is_current = self._make_hosts(self.first_hosts), False
         return ties
 

@@ -32,6 +32,7 @@ RESOLVE_S = 0.025
 EFFORT, MOST_EFFORT = 0.1, 2.0
 MOST_NEWS_BYTES = 256 << 10  # in one Advice
 MOST_SIGHTINGS = 5_000
+MOST_PIECES = 50  # of the tables that it gathers while it stands by; thousands take seconds to read
 MOST_CREDITS = 1_000  # interfaces at a time, since all probing waits meanwhile
 # A load is passed on when it has moved by this share of the hottest router's, or of its own.
 HEAT_STEP, OWN_STEP = 0.005, 0.5
@@ -83,6 +84,10 @@ class Keeper:
         tables = gather(map(without_inherited_verdicts, saved))
         if any(map(len, tables.values())):
             self._saved.append(tables)
+            if len(self._saved) > MOST_PIECES:
+                self._saved = [
+                    {n: each.combine_chunks() for n, each in gather(self._saved).items()}
+                ]
             published: dict[Address, Address] = dict(to_rows(tables["identities"]))
             hosts: dict[Address, Address] = dict(to_rows(tables["hosts"]))
             self._inherit(self.identifier.inherit(self._job, published, hosts), hosts, published)

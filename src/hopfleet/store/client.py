@@ -6,7 +6,7 @@ import random
 import shutil
 from asyncio import to_thread
 from collections.abc import AsyncIterator, Callable, Collection, Sequence
-from contextlib import ExitStack, asynccontextmanager, suppress
+from contextlib import AbstractAsyncContextManager, ExitStack, asynccontextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 from weakref import WeakValueDictionary
@@ -306,8 +306,12 @@ class Store:
             if whole and bundle != whole:
                 bundle = whole
                 continue
-            async with self._downloads.setdefault(bundle, asyncio.Lock()):
+            async with self._downloads.setdefault(bundle, asyncio.Lock()), self._turn(bundle):
                 await self._download(bundle)
+
+    def _turn(self, bundle: Bundle) -> AbstractAsyncContextManager[None]:
+        """One process of a machine fetches it for all."""
+        return files.in_turn(self._shelf.scratch / f"{bundle.name}.turn")
 
     async def _borrow(self, bundle: Bundle, pin: ExitStack) -> Path | None:
         """The local replica's copy, if it is sound. One that was cached meanwhile then goes."""
@@ -340,9 +344,9 @@ class Store:
         await asyncio.sleep(RETRY_S)
 
     async def _download_part(self, bundle: Bundle, only: Callable[[str], bool]) -> Bundle | None:
-        """One process of a machine fetches it for all. None if no replica has just given it."""
+        """None if no replica has just given it."""
         holders = [client for client, has in (await self._merge(Marks())).items() if bundle in has]
-        async with files.in_turn(self._shelf.scratch):
+        async with self._turn(bundle):
             for client in random.sample(holders, len(holders)):
                 try:
                     return await transfer.download_part(client, bundle, self._shelf, only)

@@ -50,7 +50,7 @@ from hopfleet.shard.shard import REPORT_S, TICK_S, Shard
 from hopfleet.store import Fenced, Lost
 
 # Between the starts of two batches. Reading costs by the batch, so a long round saves less often.
-LEAST_SAVE_S, MOST_SAVE_S, SAVE_SHARE = 0.2, 0.6, 0.001  # of the worker's age
+LEAST_SAVE_S, MOST_SAVE_S, SAVE_SHARE = 0.2, 0.6, 0.001  # of the process's age
 REPORT_TIMEOUT_S = 30.0  # late advice is safe, and asking again would only add to the backlog
 TURNS_PER_TICK = 8  # of the loop, which reads only 32 KiB from a connection in each
 MAX_TRACES = 64  # live ones at once
@@ -65,7 +65,7 @@ async def start_role(
 ) -> None:
     """Run it in a process of its own, until that ends."""
     kind = vacancy.role.partition("-")[0]
-    work = partial(run_worker, config, host, duty, vacancy)
+    work = partial(run_role, config, host, duty, vacancy)
     try:
         await children.run(kind, f"{host}.{vacancy.role}", work)
     except Died:
@@ -74,25 +74,25 @@ async def start_role(
         log.warning("%s", error)
 
 
-async def run_worker(config: Config, replica: str, duty: Duty, vacancy: Vacancy) -> None:
+async def run_role(config: Config, replica: str, duty: Duty, vacancy: Vacancy) -> None:
     """Hold one role until the round is over or another takes it."""
     if not duty.standby:
-        gc.disable()  # see _Worker._collect
+        gc.disable()  # see _Role._collect
         use_huge_pages()
-    kind: type[_Worker] = _KeeperWorker if vacancy.role.startswith(KEEPER) else _ShardWorker
-    worker = kind(config, replica, duty, vacancy)
+    kind: type[_Role] = _KeeperRole if vacancy.role.startswith(KEEPER) else _ShardRole
+    holder = kind(config, replica, duty, vacancy)
     try:
-        async with worker.held:
-            await worker.run()
+        async with holder.held:
+            await holder.run()
     except Fenced as error:
         log.info("stopping: %s", error)
     except Lost:
         if not duty.standby:
-            await worker.store.set_aside(duty.round)
+            await holder.store.set_aside(duty.round)
         raise
 
 
-class _Worker:
+class _Role:
     planner: Shard | Keeper
     mandate: Mandate
     job: Job
@@ -142,7 +142,7 @@ class _Worker:
 
     def check_round(self, round: int) -> None:
         if round != self.duty.round:
-            raise Refused(f"this worker is not in round {round}")
+            raise Refused(f"this process is not in round {round}")
 
     def _leave(self, round: int, _: Peer) -> None:
         self.check_round(round)
@@ -182,7 +182,7 @@ class _Worker:
             await asyncio.sleep(REPORT_S)
 
 
-class _KeeperWorker(_Worker):
+class _KeeperRole(_Role):
     planner: Keeper
 
     async def start(self, previous: Path | None) -> list[Coroutine[Any, Any, None]]:
@@ -248,7 +248,7 @@ class _KeeperWorker(_Worker):
             log.info("stopping: %s", error)
 
 
-class _ShardWorker(_Worker):
+class _ShardRole(_Role):
     planner: Shard
     _lapsed_at = -math.inf  # when it was last out of office, and so heard no agent
 
