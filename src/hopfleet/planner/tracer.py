@@ -219,6 +219,8 @@ class Tracer:
 
     def grow(self, tree: Tree, link: Link, evidence: Evidence) -> bool:
         """Add a step to a tree, and say whether its arc is new there."""
+        if link.near is link.far:  # two packets came by branches of different lengths
+            return False
         arc = link.arc
         arc.near.trees += not tree.base and arc.near not in tree.next
         is_new = tree.add(link, evidence)

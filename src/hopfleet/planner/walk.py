@@ -105,6 +105,7 @@ class Walk:
                 free += 1
             if self._reading.may_turn_back(at, hop):
                 await self._ask(Advice([], hop + 2, [(at.address, 0.5)]), hop, free, last)
+                continue
             if self._reading.ends_at(at, hop, free, last):
                 if at is tree.goal and not tree.loops and self._step in ("span", "graft"):
                     await self._tracer.twofold.look_past(self._flow, hop, at.address)
