@@ -26,11 +26,11 @@ class Fleet(Counter):
         self.calendar.credit(dict.fromkeys(ROUTERS, 1_000) | {ROUTERS[-1]: 30_000})
         self.outlook, self.asked = Outlook(JOB, Gauges(60)), 0
 
-    def request(self, vantage, prefix, footprint):
+    def request(self, vantage, prefix, footprint, like=("step",)):
         request, target = Request(), bytes(JOB.targets.address[prefix])
         request.flow, request.hop_limit = Flow(vantage, Method.UDP, target, 0, prefix), 9
         request.footprint = tuple(footprint)
-        request.streams, request.flags = self.outlook.sort(request.flow, 9, footprint, ("step",))
+        request.streams, request.flags = self.outlook.sort(request.flow, 9, footprint, like)
         return request
 
     def ask(self, requests, seconds=3, answer=lambda n: None):
@@ -80,6 +80,15 @@ def test_a_planner_that_asks_again_where_it_was_surprised_pays_there():
         fleet.outlook.take_reply(each, ROUTERS[99])
     slots = fleet.ask(wave)
     assert len(slots) == 60 and most_excess(slots, 85) < 3
+
+
+def test_many_trees_may_be_wrong_about_the_silence_after_one_router():
+    fleet = Fleet().earn_speed()
+    fleet.outlook.origin = lambda flow: flow.target[:8]
+    silent = [(n % 60, n % 97, [(None, 0.9)]) for n in range(3_000)]
+    fleet.ask([fleet.request(*each, ("step", ROUTERS[each[1]])) for each in silent], 8)
+    slots = fleet.ask(fleet.request(*each, (each[0] % 3, ROUTERS[200])) for each in silent[:60])
+    assert len(slots) == 60 and most_excess(slots, 50) < 3
 
 
 def test_four_egresses_that_nothing_ties_fit_one_budget():

@@ -249,8 +249,8 @@ static int hear(Clerk *clerk, Interface *responder, const Claim *claim, const An
     return review_if_due(clerk, router);
 }
 
-static void count_at_hop(Clerk *clerk, const Claim *claim, const Account *router) {
-    Account *hop = (Account *)PyList_GET_ITEM(clerk->hops, claim->hop_limit);
+static void count_at_hop(Clerk *clerk, int limit, const Claim *claim, const Account *router) {
+    Account *hop = (Account *)PyList_GET_ITEM(clerk->hops, limit);
     hop->replies++, hop->frail |= router && router->frail;
     hop->surprises += router && !router->is_shadow && !is_booked_at(claim, router);
     if ((hop->doubts += claim->outlook.doubt) > 2 * LEAST_TRIALS)
@@ -289,7 +289,8 @@ static void settle(Clerk *clerk, Client *client, const Answer *answer, const Ans
         learn(outlook, router, &entries, now);
         if (router) pay_for(clerk, router, claim, entry_of(&entries, router)->chance, now);
         int failed = interface && hear(clerk, interface, claim, answer);
-        if (claim) count_at_hop(clerk, claim, router);
+        if (claim) count_at_hop(clerk, claim->hop_limit, claim, router);
+        if (claim) count_at_hop(clerk, ANY_HOP, claim, router && router->is_adrift ? router : NULL);
         if (claim && interface && interface->router->is_shadow)
             keep(&client->silent, MOST_SILENT, claim);
         else

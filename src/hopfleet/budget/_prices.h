@@ -2,6 +2,7 @@
 #include "_streams.h"
 
 #define SURE 0.85
+#define ANY_HOP 0
 #define HOP_RESULTS 1500 /* after so many, a hop limit's rate grows with them */
 #define DIVERTED_S 8.0 /* for which a claim may wait on that ground */
 #define YOUNG_REPLIES 1000
@@ -72,6 +73,8 @@ static double slots_at_hop(const Clerk *clerk, const Outlook *o, const Account *
 static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries) {
     const Outlook *o = &claim->outlook;
     double spacings_s[MOST_STREAMS], unplaced = o->doubt, unproven = 0, in_pieces = 0, named_s = 0;
+    Account *any_hop = (Account *)PyList_GET_ITEM(clerk->hops, ANY_HOP);
+    double adrift = o->doubt * any_hop->surprises / (any_hop->doubts + 1);
     double stated = foresee_by_planner(entries, o);
     for (int i = 0; i < o->joined; i++) {
         bring_up_to_date(o->streams[i], now);
@@ -90,8 +93,7 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
         if (entry->stated) named_s = larger(named_s, router->slot_s);
         if (router->allowance_s) in_pieces += entry->chance;
         if (router->is_unsettled) unproven += entry->chance;
-        if (router->is_unsettled && router->is_adrift) /* hop limit 0 stands for any */
-            add_shared(entries, PyList_GET_ITEM(clerk->hops, 0), entry->chance, 2);
+        if (router->is_adrift) adrift += entry->chance;
         /* A young piece goes first, as more replies may show that it need not wait there. */
         int is_young = router->head && router->replies < YOUNG_REPLIES && entry->chance > PROBABLE;
         add_shared(entries, router->family, entry->chance, is_young ? 1 : 2);
@@ -109,6 +111,7 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
     if (claim->flags & DIVERTED && now < claim->order + DIVERTED_S)
         add_shared(entries, clerk->detour, 1, 2);
     if (o->joined) {
+        add_shared(entries, (PyObject *)any_hop, adrift, 2);
         Account *hop = (Account *)PyList_GET_ITEM(clerk->hops, claim->hop_limit);
         entry_of(entries, hop)->chance = slots_at_hop(clerk, o, hop, unplaced, unproven);
     }

@@ -247,7 +247,7 @@ class Routers(dict[Address, Interface]):
         is_whole = router.name or router.standing.is_whole or router.was_whole
         router.allowance_s = 0.0 if is_whole else self.usual.slot_s / part
         router.is_unsettled = not (router.name or router.standing.is_settled)
-        router.is_adrift = router.standing.is_adrift
+        router.is_adrift = router.is_unsettled and router.standing.is_adrift
 
     def learned(self, rate: float) -> Pace:
         burst = LEARNED_BURST + int(rate * LEARNED_BURST_S)

@@ -111,7 +111,7 @@ async def _meet(tracer: Tracer, tree: Tree, link: Link, place: Place) -> None:
         for tries in range(constants.SILENCE_TRIES):
             flow = tracer.flow(tree, vantage)
             for at in range(hop + 1, hop + link.arc.length):
-                if await tracer.ask(flow, at, [(None, 0.9)], _STEP):
+                if await tracer.ask(flow, at, [(None, 0.9)], _STEP, link.near.address):
                     break
             else:
                 return

@@ -22,7 +22,11 @@ async def step_from(
     is_placed = hop in flow.results
     sure = 0.9 if is_placed else constants.PASSING
     arcs = tree.onward(node) or list(node.arcs.values())[: constants.FOOTPRINT]
-    reply = await tracer.ask(flow, (at := hop + 1), _footprint(tracer, arcs, 1, sure), step)
+    likely_next = _footprint(tracer, arcs, 1, sure)
+    # Many trees can be wrong about one silence, so their probes are kin by the router before it.
+    is_named = any(address for address, _ in likely_next)
+    kin = node.interfaces[0].address if node.interfaces and not is_named else None
+    reply = await tracer.ask(flow, (at := hop + 1), likely_next, step, kin)
     gaps = [arc.length for arc in arcs if arc.between]
     if not reply and gaps and not is_placed:
         at = hop + gaps[0]

@@ -126,6 +126,8 @@ class Outlook:
             return (own, _encode((like[0], basis)), *wide), flags
         if last := flow.results and self.last_before(flow, hop):
             return (own, _encode(last), *wide), flags
+        if isinstance(near := like[-1], Address):  # the router that its planner expects before it
+            return (own, _encode((self._gauges.identities.get(near, near), 1)), *wide), flags
         # With nothing to go by, they get no speed from the probes that had.
         return (own, _encode((like[0], origin)), *wide), flags
 
