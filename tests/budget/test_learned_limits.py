@@ -211,3 +211,13 @@ def test_one_tight_router_in_thousands_slows_no_other():
     calendar.learner.restore([(PIECE, Kind.TOTAL, 10, 0)])
     calendar.credit({ROUTER: 1})
     assert routers[ROUTER].router.slot_s == routers.usual.slot_s
+
+
+@pytest.mark.parametrize("kind", [Kind.SOURCE, Kind.UNREACHABLES])
+def test_the_commonest_limit_does_not_oust_one_that_explains_the_misses(kind):
+    answers = limited(kind, 1, 6)
+    assert ask(8, answers, among_tight_routers(Kind.TOTAL, 10)) == {kind: 1}
+
+
+def test_an_outage_gives_the_commonest_limit_to_no_router_that_has_outrun_it():
+    assert not ask(45, lambda at, *_: not 30 < at < 40, among_tight_routers(Kind.TOTAL, 10))

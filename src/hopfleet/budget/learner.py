@@ -143,7 +143,8 @@ class Learner:
         if len(missed) < UNEXPLAINED:
             return {}
         answered = np.count_nonzero(self._replies_of(router.addresses)["at"] > missed[-UNEXPLAINED])
-        return {Kind.TOTAL: common[0]} if answered <= 2 * UNEXPLAINED else {}
+        usual = {Kind.TOTAL: common[0]}
+        return {} if answered > 2 * UNEXPLAINED or self._outrun(router.addresses, usual) else usual
 
     def _rest(self, router: Router) -> None:
         """Leave it alone for a moment: a bucket that is never full again looks like loss."""
