@@ -12,7 +12,8 @@ A trace to a dark prefix asked nine silent hops, each twice, waiting 3.6 s each 
 | and ask the next hop as soon as the last has left, two at most unanswered | 3.7 to 6.3; one over 6 |
 
 Virtual time hid the walk itself: 20 hops, each a booking and a round trip of up to 300 ms. Asking ahead costs about 14% more probes toward a router that refuses.
-It overran none at 10, 20 or 100 replies a second, with 36 traces at once.
+It overran none at 10, 20 or 100 replies a second, with 36 traces at once. But on `field`, seeds 7 and 8, 128 traces without a map drew drops at 3 routers with unlisted limits, against 1 before.
+So a prefix that the map has as refused is traced the old way. There, too, 3 of about 95 provisional last hops differed from the thorough ones; on `plain` none did.
 
 Two silent hops would end too many traces early, so the longest silence of the mapped path is added. Probes to one dead address go three at a time, for fear of neighbour discovery,
 so each vantage takes its own address in a dark prefix.

@@ -43,6 +43,8 @@ def aim(map_: Map | None, vantage: str, wanted: Prefix) -> Aim:
         # Probes to one dead address go a few at a time, so each vantage takes its own.
         is_free = probed == number and route.ending == "dark" and wanted.length <= 112
         number = probed + is_free * map_.vantage_id(vantage)
+    if route.ending == "unreachable":  # asking ahead would draw more refusals, which may be scarce
+        return Aim(number.to_bytes(16), 0, route)
     gaps = [len(list(run)) for is_gap, run in groupby(route.hops, _is_mute) if is_gap]
     return Aim(number.to_bytes(16), LOOK + max(gaps, default=0), route)
 
@@ -129,15 +131,16 @@ def _path_changes(trace: answers.LiveTrace, route: DetailedRoute) -> list[Kind]:
 
 
 def _ends_otherwise(trace: answers.LiveTrace, route: DetailedRoute, is_probed: bool) -> bool:
-    """Whether a host answers holds for its own address alone, and a refusal may come late."""
+    """Whether a host answers holds for its own address alone."""
     if "loop" in (trace.ending, route.ending):
         return trace.ending != route.ending
     if trace.ending == route.ending == "reached":
         return False
-    may_be_late = trace.provisional and route.ending == "unreachable"
-    if is_probed and trace.ending != route.ending and not (may_be_late or route.borrowed):
-        return True
-    if is_probed and route.ending == "reached":
+    if (
+        is_probed
+        and trace.ending != route.ending
+        and (route.ending == "reached" or not route.borrowed)
+    ):
         return True
     return not any(_is_at(hop, route.hops[-1]) for hop in trace.hops)
 
