@@ -24,6 +24,7 @@ from hopfleet.cli.scenario import network_of, profile_of
 from hopfleet.client import Client
 from hopfleet.core.errors import HopfleetError
 from hopfleet.core.events import Event
+from hopfleet.core.job import Job
 from hopfleet.lab.audit.events import score_events
 from hopfleet.lab.audit.load import audit_load
 from hopfleet.lab.audit.score import Examples
@@ -42,6 +43,7 @@ TRIALS = {
     "origins": "withdraw origins, and announce them again",
     "calm": "change nothing",
     "churn": "change the network as that profile does",
+    "round": "time warm rounds without the monitor and with it",
 }
 
 
@@ -150,6 +152,18 @@ def in_real_time(options: argparse.Namespace) -> None:
         report(network, counters, fleet.events, options.verbose)
 
 
+def time_rounds(network: Network, job: Job, map_dir: Path, tries: int) -> None:
+    for seed in range(1, tries + 1):
+        job = replace(job, settings=msgspec.structs.replace(job.settings, seed=seed))
+        with tempfile.TemporaryDirectory() as out:
+            alone_s = simulate(network, job, Path(out), map_dir, seed=seed).round_s
+        watch = Watch(network, job, map_dir, seed=seed, with_round=True)
+        while watch.fleet.unfinished:
+            watch.run(1)
+        print(f"round: {alone_s:.0f} s alone, {watch.world.now:.0f} s with the monitor")
+        report(network, watch.routers.counters(), watch.events, verbose=False)
+
+
 def in_virtual_time(options: argparse.Namespace) -> None:
     profile = profile_of(options.size, options.profile, options.set, False)
     calm = network_of(profile, options.seed, None)
@@ -161,6 +175,9 @@ def in_virtual_time(options: argparse.Namespace) -> None:
         if not (map_dir := (options.maps or Path(scratch)) / name / "1").exists():
             simulate(calm, job, map_dir, seed=options.seed)
         for trial in options.trials:
+            if trial == "round":
+                time_rounds(calm, job, map_dir, options.tries)
+                continue
             random, began = Random(options.seed), time.process_time()
             shape = msgspec.structs.replace(calm.shape, **rates) if trial == "churn" else calm.shape
             conditions = faults(calm, options.seconds * options.faults, random)

@@ -140,6 +140,14 @@ def test_a_change_of_provider_is_one_reroute_through_a_failover_and_so_is_its_en
     assert (scene.told([event]), event.state) == (["rerouted P e1"], "")
 
 
+def test_a_change_of_provider_that_drops_packets_at_first_is_no_failed_link(tmp_path):
+    drawing = Drawing().sites("core P e# last#", 3, 4).reroute("P e1", "P Q R S e1", FOR_GOOD_S)
+    scene = Scene(drawing, tmp_path)
+    watch = scene.watch()
+    watch.change(Change(Kind.LINK_DOWN, scene.link("P e1"), 0, Transient.BLACK_HOLE, 30))
+    assert scene.told(watch.run(150)) == ["rerouted P Q"]
+
+
 def test_a_flapping_link_is_damped(spare):
     watch = spare.watch()
     for _ in range(5):

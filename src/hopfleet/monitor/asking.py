@@ -94,10 +94,15 @@ class Asker:
         return Counter(each.responder for each in results if each and each.responder)
 
     async def trace(self, spot: Spot) -> Course:
+        """A tight router would hold it up, and is asked only beside the spot or at the end."""
         baseline, flow = self._baseline, self._baseline.flows.of_key(*spot[:3])
         listed, before = baseline.listed(spot), baseline.measured(spot)
         guesses = {hop: baseline.address(id) for id, hop in listed.items()} | before
         length, asked, results = max(spot.hop, *guesses, 0), 0, list[Result]()
+
+        spared = {
+            hop for id, hop in listed.items() if baseline.is_tight[id] and abs(hop - spot.hop) > 1
+        }
 
         async def ask(hops: Iterable[int], wait_s: float = 0.0) -> None:
             asks = (self.result(spot.at(hop), guesses.get(hop), wait_s, flow) for hop in hops)
@@ -107,14 +112,15 @@ class Asker:
 
         trace = ends.read(flow.vantage, flow.target, results)
         while asked < min(max(trace.top + LOOK, length), LONGEST_PATH):
-            await ask(range(asked + 1, (asked := asked + HOPS_AT_ONCE) + 1))
+            await ask(sorted({*range(asked + 1, (asked := asked + HOPS_AT_ONCE) + 1)} - spared))
             trace = ends.read(flow.vantage, flow.target, results, LOOK)
             if trace.arrival or trace.refusal or trace.turn:
                 break
+        await ask([hop for hop in spared if trace.top < hop <= asked])
+        trace = ends.read(flow.vantage, flow.target, results, LOOK)
         # Further on, each silence is borne out by the others.
-        doubted = range(1, min(trace.top + 2, asked) + 1)
-        heard = {each.hop_limit for each in results if each.responder}
-        await ask([hop for hop in doubted if hop not in heard], PATIENT_S)
+        silent = [each.hop_limit for each in results if not each.responder]
+        await ask([hop for hop in silent if hop <= trace.top + 2], PATIENT_S)
         trace = ends.read(flow.vantage, flow.target, results, LOOK)
         hops = {h: a for h, a in trace.routers.items() if not trace.turn or h <= trace.turn[-1]}
         if (refusal := trace.refusal) and refusal.responder:

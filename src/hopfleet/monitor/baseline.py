@@ -8,13 +8,14 @@ import numpy as np
 
 from hopfleet.core.addresses import Address, parse, text
 from hopfleet.core.events import Witness
-from hopfleet.core.findings import NO_PREFIX
+from hopfleet.core.findings import NO_PREFIX, LimitKind
 from hopfleet.core.job import Job, Prefix
 from hopfleet.core.prefix_table import keys_of
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, components, inverse, octets, packed
 from hopfleet.maps.inference.listed import listed
+from hopfleet.maps.limits import read_limits
 from hopfleet.maps.paths import infer, replies_of
 from hopfleet.maps.reader import Map
 from hopfleet.planner.probing import Flow, Flows
@@ -63,12 +64,24 @@ class Baseline:
         self.identity = _grouped(self.router, index.identities.identity)
         is_mixed = index.links.doubt == ix.PER_PACKET
         self.wavers = np.bincount(index.links.far[is_mixed], minlength=len(self.router)) > 0
+        self.rate = self._rates()
+        self.is_tight = self.rate < job.settings.budget.rate
         # By prefix: its routing class, and its AS or else the class that its own was grafted on.
         self.routing_class, loose = (tree := table.tree.copy()), np.flatnonzero(table.tree == NONE)
         _, firsts, alike = np.unique(table.asn[loose], return_index=True, return_inverse=True)
         tree[loose] = loose[firsts[alike]]
         base = np.where(table.base[tree] == NONE, tree, table.base[tree])
         self.origin = np.where(table.asn > 0, table.asn.astype(np.int64), -1 - base)
+
+    def _rates(self) -> Array:
+        """By address: its router's, as listed or learned."""
+        rates = np.full(len(self.router), self.job.settings.budget.rate)
+        for router in self.job.inventory:
+            rates[[*self.identities(router.addresses)]] = router.budget.rate
+        for address, kind, rate, _ in read_limits(self.map.directory):
+            if rate and kind != LimitKind.UNREACHABLES:
+                rates[[*self.identities([address])]] = rate
+        return rates.take(self.identity)
 
     def allows(self, spots: Array) -> Array:
         """The operator may have chosen another address, and then the old one is off limits."""

@@ -99,6 +99,14 @@ class Course:
             (self.spot.at(hop), self.before[hop]) if hop > max(self.top - self.loops, 0) else None
         )
 
+    def crossings(self, wire: int) -> list[Spot]:
+        """Where it crosses that wire."""
+        wires, before = self.wires, 1 + self.wires.gap.item(wire)
+        hops = [hop for hop, id in self.ids.items() if id == wires.far[wire] and hop > before]
+        return [
+            self.spot.at(hop) for hop in hops if wires.may_start(wire, self.hops.get(hop - before))
+        ]
+
     def new_links(self) -> list[tuple[Address, Address]]:
         """Its steps to an address that does not follow the router before it in the map."""
         steps = [(hop - 1, hop) for hop in self.named if hop - 1 in self.named]

@@ -3,7 +3,6 @@
 from collections.abc import Iterable, Sequence
 from itertools import cycle, islice
 
-from hopfleet.maps.arrays import NONE
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import Spot
 from hopfleet.monitor.wires import Wires
@@ -37,8 +36,7 @@ class Crossings:
         try:
             if before.hop < 1 or await ask(spot, far, tries) != far:
                 return False
-            if not wires.needs_near[wire] or (heard := await ask(before, near, tries=2)) is None:
-                return True
+            heard = await ask(before, near, tries=2) if wires.needs_near[wire] else None
         except Unsent:
             return False
-        return (id := baseline.id(heard)) != NONE and baseline.router[id] == wires.upstream[wire]
+        return wires.may_start(wire, heard)

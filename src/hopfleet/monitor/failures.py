@@ -1,8 +1,8 @@
-"""Links that are down: their events, the watch for their return, and the damping of flaps."""
+"""Links that are down: their events, what they explain, and the damping of flaps."""
 
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field
-from itertools import chain, count, groupby
+from itertools import chain, groupby
 from operator import attrgetter
 
 from msgspec.structs import replace
@@ -15,12 +15,10 @@ from hopfleet.monitor.baseline import Spot
 from hopfleet.monitor.courses import Course, Times
 from hopfleet.monitor.impact import Impact
 from hopfleet.monitor.locating import CONVERGENCE_S, Loss
+from hopfleet.monitor.returns import Answers, Vigil
 from hopfleet.monitor.wires import Wires
 from hopfleet.planner.probing import Prober
 
-# Between two looks at a link that is down: at first, at most, and as a part of its time down.
-FIRST_LOOK_S, LAST_LOOK_S, LOOK_PART = 3.0, 20.0, 0.02
-TRACE_S = 40.0  # between those that trace the whole flow
 # A link flaps if it fails so soon after its return. It must then stay up for a while, and longer
 # after a further flap, before it counts as back.
 FLAP_S, HOLDS_S = 600.0, (0.0, 45.0, 90.0)
@@ -29,7 +27,6 @@ FLAP_S, HOLDS_S = 600.0, (0.0, 45.0, 90.0)
 @dataclass(eq=False)
 class Failure:
     event: Event
-    flows: list[dict[Spot, Address]]  # each with the answers that it gets while the link is up
     wires: set[int]  # of both directions
     settled_at: float
     flaps: int = 0
@@ -65,9 +62,8 @@ class Failures:
         self._new.add(parse(event.far or "::"))
         if event.kind is Kind.LINK_UP:
             return
-        probes = [
-            [*some] for _, some in groupby(event.witnesses, attrgetter("vantage", "target", "flow"))
-        ]
+        by_flow = groupby(event.witnesses, attrgetter("vantage", "target", "flow"))
+        probes = [[*some] for _, some in by_flow]
         flows = [flow for some in probes if len(flow := baseline.spots_for(some)) == len(some)]
         near, far = (baseline.id(parse(end or "::")) for end in (event.near, event.far))
         # A newer map may have that far address only after other routers.
@@ -76,7 +72,7 @@ class Failures:
         flows += [flow for wire in own for flow in self._answers(wire, wires.spots(wire))]
         settled_at = event.first_seen + CONVERGENCE_S
         self._watch(
-            Failure(event, flows, {*own, *wires.back(near, far)}, settled_at, event.flapping)
+            Failure(event, {*own, *wires.back(near, far)}, settled_at, event.flapping), flows
         )
 
     def across(self, path: Collection[int], since: float) -> Failure | None:
@@ -117,46 +113,37 @@ class Failures:
                 return True
         return all(map(self.takes_new_link, loss.courses))
 
-    def announce_relief(self, loss: Loss, near: Address, far: Address) -> None:
-        self._new.add(far)
-        self._emit(self._event(Kind.LINK_UP, "up", loss, near, far, [loss.wire]))
-
     def announce(self, loss: Loss) -> None:
-        wires, baseline, now = self._wires, self._wires.baseline, self._prober.now
-        self._returned = [each for each in self._returned if each[0] > now - FLAP_S]
-        last = next((it for _, it in reversed(self._returned) if self._is_own(it, loss)), None)
-        course = loss.courses[0]
+        wires, baseline, course = self._wires, self._wires.baseline, loss.courses[0]
+        if relief := loss.relief:
+            self._new.add(relief[1])
+            return self._emit(self._event(Kind.LINK_UP, loss, *relief, [loss.wire]))
         near = course.before.get(course.spot.hop - 1 - loss.gap)
         if near is None or not wires.joins(baseline.id(near), loss.far):
             near = baseline.address(loss.near)
-        flows = self._answers(loss.wire, [*dict.fromkeys([course.spot, *loss.spots])])
+        spots = dict.fromkeys([course.spot, *wires.spots(loss.wire)])
+        flows = self._answers(loss.wire, [*{each[:3]: each for each in spots}.values()])
         own = {loss.wire, *wires.back(loss.near, loss.far)}
-        event = replace(
-            self._event(Kind.LINK_DOWN, "down", loss, near, baseline.address(loss.far), own),
-            witnesses=tuple(chain(*map(baseline.witnesses, flows))),
+        event = self._event(Kind.LINK_DOWN, loss, near, baseline.address(loss.far), own)
+        event = replace(event, witnesses=tuple(chain(*map(baseline.witnesses, flows))))
+        self._returned = [each for each in self._returned if each[0] > self._prober.now - FLAP_S]
+        last = next(
+            (it for _, it in reversed(self._returned) if not own.isdisjoint(it.wires)), None
         )
         if last:
             ends = {"near": last.event.near, "far": last.event.far}
             event = replace(event, subject=last.event.subject, flapping=True, **ends)
-        flaps = last.flaps + 1 if last else 0
         self._emit(event)
-        self._watch(Failure(event, flows, own, loss.settled_at, flaps, [loss], [loss]))
+        flaps = last.flaps + 1 if last else 0
+        self._watch(Failure(event, own, loss.settled_at, flaps, [loss], [loss]), flows)
 
     def _event(
-        self,
-        kind: Kind,
-        state: str,
-        loss: Loss,
-        near: Address,
-        far: Address,
-        wires: Collection[int],
+        self, kind: Kind, loss: Loss, near: Address, far: Address, wires: Collection[int]
     ) -> Event:
         ends = [(self._wires.upstream.item(each), self._wires.far.item(each)) for each in wires]
-        times, touched = (
-            Times(loss.last_normal, loss.first_seen),
-            self._impact.across(ends, loss.spots),
-        )
-        subject = f"link {text(near)} {text(far)}"
+        touched = self._impact.across(ends, loss.spots)
+        subject, state = f"link {text(near)} {text(far)}", kind.removeprefix("link_")
+        times = Times(loss.last_normal, loss.first_seen)
         event = loss.courses[0].event(kind, subject, state, times, self._prober.now, touched)
         return replace(event, near=text(near), far=text(far))
 
@@ -184,7 +171,7 @@ class Failures:
             is_between and (far == ours[1] or loss.last_normal <= failure.settled_at)
         )
 
-    def _answers(self, wire: int, spots: list[Spot]) -> list[dict[Spot, Address]]:
+    def _answers(self, wire: int, spots: list[Spot]) -> list[Answers]:
         wires, baseline = self._wires, self._wires.baseline
         flows = [{spot: baseline.address(wires.far.item(wire))} for spot in spots]
         if not wires.needs_near[wire]:
@@ -194,50 +181,16 @@ class Failures:
         usual = baseline.address(wires.near.item(wire))
         return [it | {at: a or usual} for it, at, a in zip(flows, nears, heard, strict=True)]
 
-    def _watch(self, failure: Failure) -> None:
-        self._open[failure.event.subject] = failure
-        self._prober.tasks.spawn(self._await_return(failure))
-
-    async def _await_return(self, failure: Failure) -> None:
+    def _watch(self, failure: Failure, flows: list[Answers]) -> None:
         prober, event = self._prober, failure.event
-        down_at = traced_at = event.confirmed
-        for turn in count():
-            await prober.sleep(
-                min(FIRST_LOOK_S + LOOK_PART * (down_at - event.confirmed), LAST_LOOK_S)
-            )
-            flows, seen_at = [it for it in failure.flows if self._asker.present(it)], prober.now
-            if not flows:
-                continue
-            flow = flows[turn % len(flows)]
-            if seen_at > traced_at + TRACE_S:
-                traced_at, flow = seen_at, await self._shifted(flow)
-            is_up = await self._stays_up(failure, flow)
-            if is_up and (courses := await self._asker.traces([next(iter(flows[0]))])):
-                break
-            down_at = seen_at
-        sequel = courses[0].sequel(event, Kind.LINK_UP, Times(down_at, seen_at), prober.now)
-        self._emit(sequel if failure.wires else replace(sequel, state="up"))  # the map lacks it
-        self._open.pop(event.subject, None)
-        self._returned.append((prober.now, failure))
-        self._ended(failure)
 
-    async def _shifted(self, flow: dict[Spot, Address]) -> dict[Spot, Address]:
-        """Another change may have moved the link nearer or further meanwhile."""
-        spot, far = next(iter(flow.items()))
-        courses = await self._asker.traces([spot])
-        shifts = [hop - spot.hop for it in courses for hop, a in it.hops.items() if a == far]
-        return {each.at(each.hop + [*shifts, 0][0]): address for each, address in flow.items()}
+        async def await_return() -> None:
+            hold_s = HOLDS_S[min(failure.flaps, len(HOLDS_S) - 1)]
+            sequel = await Vigil(prober, self._asker, flows, hold_s).keep(event)
+            self._emit(sequel if failure.wires else replace(sequel, state="up"))  # the map lacks it
+            self._open.pop(event.subject, None)
+            self._returned.append((prober.now, failure))
+            self._ended(failure)
 
-    async def _stays_up(self, failure: Failure, flow: dict[Spot, Address]) -> bool:
-        until = self._prober.now + HOLDS_S[min(failure.flaps, len(HOLDS_S) - 1)]
-        if not await self._answers_as_before(flow):
-            return False
-        while any([await self._answers_as_before(flow) for _ in range(2)]):
-            if self._prober.now >= until:
-                return True
-            await self._prober.sleep(FIRST_LOOK_S)
-        return False
-
-    async def _answers_as_before(self, flow: dict[Spot, Address]) -> bool:
-        results = await self._asker.results(flow.items())
-        return [each and each.responder for each in results] == [*flow.values()]
+        self._open[event.subject] = failure
+        prober.tasks.spawn(await_return())

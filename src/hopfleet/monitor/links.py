@@ -13,11 +13,12 @@ from hopfleet.maps.arrays import NONE, Array
 from hopfleet.monitor import locating
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import Spot
+from hopfleet.monitor.blame import Blame
 from hopfleet.monitor.crossings import Crossings
 from hopfleet.monitor.failures import Failure, Failures
 from hopfleet.monitor.impact import Impact
-from hopfleet.monitor.locating import CONVERGENCE_S, Loss
-from hopfleet.monitor.sentinels import Gate, Sentinels
+from hopfleet.monitor.locating import Loss
+from hopfleet.monitor.sentinels import TICK_S, Gate, Sentinels
 from hopfleet.monitor.wires import Wires
 
 PERIOD_S, BUSY_PERIOD_S = 55.0, 15.0
@@ -25,8 +26,8 @@ BUSIEST, BUSY_SHARE = 0.1, 0.01  # of the wires, and of all paths: either makes 
 MOST_CHECKS = 256  # at once
 FIRST_WITNESSES, TRACED = 2, 3  # of a wire's flows: those asked ahead of the rest, and traced
 RESTORED_AT_ONCE = 20
-# New flows that look for a wire: at first, and before it is named, for each branch at its hop.
-FIRST_FLOWS, FLOWS_PER_BRANCH, MOST_FLOWS = 6, 8, 128
+NEW_FLOWS = 6  # that look for a wire which its own have left
+MOST_WAIT_S = 8.0  # for the check of a wire at a tight router
 
 
 class Links:
@@ -47,6 +48,9 @@ class Links:
         self._prober, self._asker, self._wires, self._suspect = gate.prober, asker, wires, suspect
         self.failures = Failures(gate.prober, asker, wires, impact, emit, self._revive_all)
         self._crossings = Crossings(gate.prober, asker, wires)
+        self._blame = Blame(
+            gate.prober, asker, self._crossings, self.failures, self.sweep, self._revive
+        )
         self._impact, self._share = impact, impact.share[wires.far]
         self._turnstile = Turnstile(gate.prober.tasks, MOST_CHECKS)
         self._checks: dict[int, Task[None]] = {}
@@ -64,8 +68,13 @@ class Links:
         """Check those that have not been crossed `since`, and return the lost ones."""
         wires = list(wires)
         due = [each for each in wires if each not in self._lost and self._normal_at(each) < since]
-        for check in [self._check(each) for each in due]:
-            await check
+        prober, tight = self._prober, self._wires.baseline.is_tight
+        checks, until = {wire: self._check(wire) for wire in due}, prober.now + MOST_WAIT_S
+        for wire, check in checks.items():
+            if not (tight[self._wires.near[wire]] or tight[self._wires.far[wire]]):
+                await check
+            while not check.done and prober.now < until:
+                await prober.sleep(TICK_S)
         return [self._lost[each] for each in wires if each in self._lost]
 
     def _is_favoured(self) -> Array:
@@ -93,7 +102,7 @@ class Links:
             if loss:
                 self._lost[wire] = loss
                 self.sentinels.due[self._rows(wire)] = math.inf
-                loss.explained = self._prober.tasks.spawn(self._explain(loss))
+                loss.explained = self._prober.tasks.spawn(self._blame.explain(loss))
                 self._prober.tasks.spawn(self._follow(loss))
             elif self._wires.first["hop"][wire]:
                 self.sentinels.begin(np.array(self._rows(wire)))
@@ -114,17 +123,17 @@ class Links:
         found = await crossings.among(wire, tried := others[:FIRST_WITNESSES])
         found = found or await crossings.among(wire, (tried := others)[FIRST_WITNESSES:])
         courses = [] if found else await asker.traces(self._best_known(wire, standing)[:TRACED])
-        shifted = [it.spot.at(hop) for it in courses for hop, a in it.hops.items() if a == far]
-        found = found or await crossings.among(wire, shifted)
-        if not found:
-            pairs = standing or self._listing(wire)
-            found = await crossings.of_new_flows(wire, pairs, FIRST_FLOWS)
+        found = found or [spot for each in courses for spot in each.crossings(wire)]
+        # The map no longer tells who crosses a wire that flows have left before.
+        pairs = standing + (
+            [] if found or (standing and self._lapsed.get(wire)) else self._listing(wire)
+        )
+        found = found or await crossings.of_new_flows(wire, pairs, NEW_FLOWS)
         if found := found or await crossings.sighted(wire):
             self._move(wire, found[0], began)
             if own not in found and own in standing:
-                self._lapsed[wire] = {*self._lapsed.get(wire, ()), own, *tried} & {
-                    *wires.spots(wire)
-                } - {*found}
+                lapsed = {*self._lapsed.get(wire, ()), own, *tried}.difference(found)
+                self._lapsed[wire] = lapsed.intersection(wires.spots(wire))
                 self._suspect(own, far)
             return None
         heard = await asker.without_outages(courses)
@@ -132,12 +141,12 @@ class Links:
             return None
         deaf = {each.spot.vantage for each in courses if each not in heard}
         spots = [each for each in standing if each.vantage not in deaf] or [heard[0].spot]
-        return Loss(wires, wire, self._normal_at(wire), seen_at, spots, heard)
+        return Loss(wires, wire, self._normal_at(wire), seen_at, spots, heard, pairs)
 
     def _listing(self, wire: int) -> list[Spot]:
         """Some pairs that the map takes to cross it."""
         wires = self._wires
-        spots = self._impact.pairs_across(wires.far.item(wire), self._asker.senders, FIRST_FLOWS)
+        spots = self._impact.pairs_across(wires.far.item(wire), self._asker.senders, NEW_FLOWS)
         return [each for each in spots if wire in wires.on(wires.baseline.listed(each))]
 
     def _standing(self, wire: int) -> list[Spot]:
@@ -156,84 +165,13 @@ class Links:
             await self._prober.sleep(self.sentinels.period_s.item(loss.wire))
             if not self._stands(loss):
                 return
-            self._refute(loss, await self._crossings.among(loss.wire, self._asker.present([spot])))
-
-    async def _explain(self, loss: Loss) -> bool:
-        """Whether a link's failure is behind it. That is announced, if it is news."""
-        if self.failures.absorb(loss):
-            return True
-        others = await self.sweep(locating.on_most(loss.ways), loss.first_seen)
-        others = [it for it in others if it is not loss and loss.last_normal <= it.settled_at]
-        if len(rivals := [loss] if loss.is_the_end else locating.contenders([loss, *others])) > 1:
-            await self._prober.tasks.gather(map(self._try_directly, rivals))
-        if self.failures.absorb(loss):
-            return True
-        cause = locating.likeliest(rivals)
-        if await self._has_failed(cause) and not self.failures.absorb(cause):
-            if relief := cause.relief:
-                self.failures.announce_relief(cause, *relief)
-            else:
-                self.failures.announce(cause)
-        return self.failures.absorb(loss)
-
-    async def _try_directly(self, loss: Loss) -> None:
-        baseline = self._wires.baseline
-
-        async def ask() -> None:
-            asks = (
-                self._asker.way_into(it.spot, baseline.address(loss.far)) for it in loss.courses
-            )
-            before = {*map(baseline.id, await self._prober.tasks.gather(asks))} - {NONE}
-            loss.is_passable = baseline.router[loss.near] in baseline.router[[*before]]
-
-        loss.trial = loss.trial or self._prober.tasks.spawn(ask())
-        await loss.trial
-
-    async def _has_failed(self, loss: Loss) -> bool:
-        """A wire toward one origin also loses its flows when that origin changes its routes."""
-        wires, asker, crossings, wire = self._wires, self._asker, self._crossings, loss.wire
-        is_own = wires.baseline.index.addresses.inventory[loss.far] != NONE
-        pairs = loss.spots + ([] if self._lapsed.get(wire) else self._listing(wire))
-        origins = {wires.baseline.origin.item(each.prefix) for each in pairs}
-        is_transit = len(origins) > 1
-        if not loss.is_cut:
-            if not (loss.is_bypassed or (is_transit and not loss.may_be_crossed)):
-                return False
-        elif not (loss.is_the_end and (is_transit or is_own)):
-            await self._prober.until(loss.first_seen + CONVERGENCE_S)
-            is_shown = (
-                await self._has_way_round(loss)
-                if loss.is_the_end
-                else is_transit and min(origins) > 0
-            )
-            if not is_shown:
-                return False
-        branches = max([*path.values()].count(path.get(loss.far, 0)) for path in loss.paths)
-        flows = min(FLOWS_PER_BRANCH * (branches or MOST_FLOWS), MOST_FLOWS)
-        found = await crossings.of_new_flows(wire, pairs[::-1], max(flows, len(pairs)))
-        # A silence counts only between two signs that its vantage hears.
-        is_sure = bool(await asker.without_outages(loss.courses))
-        found = found or await crossings.among(wire, asker.present(loss.spots), tries=2)
-        is_sure = is_sure and bool(
-            asker.present(loss.spots) and await asker.without_outages(loss.courses)
-        )
-        if not (found or is_sure):
-            self._revive(loss)
-        self._refute(loss, found)
-        return self._stands(loss)
-
-    async def _has_way_round(self, loss: Loss) -> bool:
-        """Whether any flow still gets to the end."""
-        spots = self._asker.from_elsewhere(loss.spots[0], 2 * TRACED)
-        return not all(each.falls_short for each in await self._asker.traces(spots))
+            crosses = await self._crossings.among(loss.wire, self._asker.present([spot]))
+            if crosses and self._stands(loss):
+                self._move(loss.wire, spot, self._prober.now)
+                self._revive(loss)
 
     def _stands(self, loss: Loss) -> bool:
         return self._lost.get(loss.wire) is loss
-
-    def _refute(self, loss: Loss, crossing: list[Spot]) -> None:
-        if crossing and self._stands(loss):
-            self._move(loss.wire, crossing[0], self._prober.now)
-            self._revive(loss)
 
     def _revive(self, loss: Loss) -> None:
         if self._stands(loss):
@@ -254,10 +192,8 @@ class Links:
 
     def _best_known(self, wire: int, spots: list[Spot]) -> list[Spot]:
         """First, each vantage's flow of which the round has measured both ends, and the most."""
-        hops, gap = (
-            {it: self._wires.baseline.measured(it) for it in spots},
-            self._wires.gap.item(wire),
-        )
+        hops = {each: self._wires.baseline.measured(each) for each in spots}
+        gap = self._wires.gap.item(wire)
         spots = sorted(spots, key=lambda it: (it.hop - 1 - gap not in hops[it], -len(hops[it])))
         firsts = {each.vantage: each for each in reversed(spots)}
         return sorted(spots, key=lambda each: firsts[each.vantage] != each)

@@ -30,9 +30,11 @@ class Loss:
     first_seen: float
     spots: list[Spot]  # that crossed it until then
     courses: list[Course]  # of a few of those
+    pairs: list[Spot]  # those, and others that the map takes to have crossed it
     is_passable: bool = False  # probes to its far address still come by its near router
     trial: Task[None] | None = None  # that finds that out
-    explained: Task[bool] | None = None
+    verdict: Task[None] | None = None  # that announces it, if it is a failure
+    explained: Task[bool] | None = None  # by any failure
 
     def __post_init__(self) -> None:
         wires, wire = self.wires, self.wire

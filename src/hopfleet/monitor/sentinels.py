@@ -23,11 +23,8 @@ class Gate:
 
     def __init__(self, prober: Prober, baseline: Baseline, has_round: bool) -> None:
         self.prober, self.baseline, table = prober, baseline, baseline.index.addresses
-        settings = baseline.job.settings
+        settings, rates = baseline.job.settings, baseline.rate
         self.random = np.random.default_rng([settings.seed, int(prober.now)])
-        rates = np.full(len(table.address), settings.budget.rate)
-        for router in baseline.job.inventory:
-            rates[[*baseline.identities(router.addresses)]] = router.budget.rate
         most, part = DURING_ROUND if has_round else BETWEEN_ROUNDS
         self._spacing_s = 1 / np.minimum(part * settings.share * rates, most)
         self._free_at = np.zeros(len(rates))

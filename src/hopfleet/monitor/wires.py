@@ -9,7 +9,7 @@ from itertools import pairwise
 
 import numpy as np
 
-from hopfleet.core.addresses import share_a_link
+from hopfleet.core.addresses import Address, share_a_link
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, distinct, find, hashed, inverse, run_starts
@@ -66,6 +66,13 @@ class Wires:
         routers = {*self.baseline.router[[*path]].tolist()}
         into = (wire for address in path for wire in self.into(address))
         return {it for it in into if not self.is_shared[it] or self.upstream.item(it) in routers}
+
+    def may_start(self, wire: int, heard: Address | None) -> bool:
+        """Whether a flow that meets its far end crosses it, with this answer at the hop before."""
+        if heard is None or not self.needs_near[wire]:
+            return True
+        id = self.baseline.id(heard)
+        return id != NONE and self.baseline.router.item(id) == self.upstream.item(wire)
 
     def joins(self, near: int, far: int) -> bool:
         """Whether the map has a link with these very addresses."""

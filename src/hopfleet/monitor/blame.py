@@ -1,0 +1,98 @@
+"""From a wire that has lost its flows to the link that failed, if one did."""
+
+from collections.abc import Awaitable, Callable, Iterable
+
+from hopfleet.maps.arrays import NONE
+from hopfleet.monitor import locating
+from hopfleet.monitor.asking import Asker
+from hopfleet.monitor.crossings import Crossings
+from hopfleet.monitor.failures import Failures
+from hopfleet.monitor.locating import CONVERGENCE_S, Loss
+from hopfleet.planner.probing import Prober
+
+FLOWS_PER_BRANCH, MOST_FLOWS = 8, 128  # new ones that look for a wire before it is named
+OTHER_WAYS = 6  # traces that show whether an origin can still be reached
+
+
+class Blame:
+    """`sweep` is `Links.sweep`. `acquit` is called with a loss that proves to be none."""
+
+    def __init__(
+        self,
+        prober: Prober,
+        asker: Asker,
+        crossings: Crossings,
+        failures: Failures,
+        sweep: Callable[[Iterable[int], float], Awaitable[list[Loss]]],
+        acquit: Callable[[Loss], None],
+    ) -> None:
+        self._prober, self._asker, self._crossings = prober, asker, crossings
+        self._failures, self._sweep, self._acquit = failures, sweep, acquit
+
+    async def explain(self, loss: Loss) -> bool:
+        """Whether a link's failure is behind it. That is announced, if it is news."""
+        failures = self._failures
+        if failures.absorb(loss):
+            return True
+        rivals = [loss]
+        if not loss.is_the_end:
+            others = await self._sweep(locating.on_most(loss.ways), loss.first_seen)
+            rivals += [it for it in others if it is not loss and loss.last_normal <= it.settled_at]
+        if len(rivals := locating.contenders(rivals)) > 1:
+            await self._prober.tasks.gather(map(self._try_directly, rivals))
+        if failures.absorb(loss):
+            return True
+        cause = locating.likeliest(rivals)
+        cause.verdict = cause.verdict or self._prober.tasks.spawn(self._judge(cause))
+        await cause.verdict
+        return failures.absorb(loss)
+
+    async def _try_directly(self, loss: Loss) -> None:
+        baseline = loss.wires.baseline
+
+        async def ask() -> None:
+            far = baseline.address(loss.far)
+            asks = (self._asker.way_into(each.spot, far) for each in loss.courses)
+            before = {*map(baseline.id, await self._prober.tasks.gather(asks))} - {NONE}
+            loss.is_passable = baseline.router[loss.near] in baseline.router[[*before]]
+
+        loss.trial = loss.trial or self._prober.tasks.spawn(ask())
+        await loss.trial
+
+    async def _judge(self, loss: Loss) -> None:
+        if not await self._looks_like_a_failure(loss):
+            return
+        if not await self._is_still_lost(loss):
+            self._acquit(loss)
+        elif not self._failures.absorb(loss):
+            self._failures.announce(loss)
+
+    async def _looks_like_a_failure(self, loss: Loss) -> bool:
+        """A wire toward one origin also loses its flows when that origin changes its routes."""
+        asker, baseline = self._asker, loss.wires.baseline
+        origins = {baseline.origin.item(each.prefix) for each in loss.pairs}
+        is_transit, is_own = len(origins) > 1, baseline.index.addresses.inventory[loss.far] != NONE
+        if loss.is_the_end and (is_transit or is_own):
+            return True
+        if loss.is_cut:
+            await self._prober.until(loss.first_seen + CONVERGENCE_S)
+            loss.courses = await asker.traces(each.spot for each in loss.courses) or loss.courses
+        if not loss.is_cut:
+            return loss.is_bypassed or (is_transit and not loss.may_be_crossed)
+        if not loss.is_the_end:
+            return is_transit and min(origins) > 0  # without ASes, they may all be one
+        others = await asker.traces(asker.from_elsewhere(loss.spots[0], OTHER_WAYS))
+        return not all(each.falls_short for each in others)
+
+    async def _is_still_lost(self, loss: Loss) -> bool:
+        """A silence counts only between two signs that its vantage hears."""
+        asker, crossings = self._asker, self._crossings
+        branches = max([*path.values()].count(path.get(loss.far, 0)) for path in loss.paths)
+        flows = max(min(FLOWS_PER_BRANCH * (branches or MOST_FLOWS), MOST_FLOWS), len(loss.pairs))
+        return bool(
+            not await crossings.of_new_flows(loss.wire, loss.pairs, flows)
+            and await asker.without_outages(loss.courses)
+            and not await crossings.among(loss.wire, asker.present(loss.spots), tries=2)
+            and asker.present(loss.spots)
+            and await asker.without_outages(loss.courses)
+        )
