@@ -9,7 +9,7 @@ from hopfleet.core.job import Settings
 from hopfleet.lab.simulator.faults import Conditions, Incident, Mishap, random_conditions
 from hopfleet.planner import constants
 from hopfleet.planner.blocks import blocks_of
-from hopfleet.planner.rerouting import Rerouting
+from hopfleet.planner.survey import Survey
 from hopfleet.shard.notebook import gather
 from tests.support.lab import tiny
 from tests.support.scripted import Round
@@ -59,8 +59,11 @@ def test_no_block_is_lost_or_traced_twice_among_faults(moved, seed):
 
 
 def test_a_shard_outdates_and_retraces_only_its_own_prefixes(moved, monkeypatch):
-    async def find_changes(rerouting, answers):
-        return set(range(90)) - rerouting._blocks.keys()
+    let_go = Survey._let_go
 
-    monkeypatch.setattr(Rerouting, "find_changes", find_changes)
+    def outdate_too(survey, block):
+        let_go(survey, block)
+        survey._prober.tasks.after(survey._prober.sleep(1), survey._outdate, block, 1 << 62)
+
+    monkeypatch.setattr(Survey, "_let_go", outdate_too)
     assert any(moved(Conditions()))

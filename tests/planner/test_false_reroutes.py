@@ -4,22 +4,21 @@ import itertools
 
 import pytest
 
-from hopfleet.planner.ledger import Ledger
-from hopfleet.planner.rerouting import Answers, Rerouting
+from hopfleet.planner.departures import Departures
+from hopfleet.planner.repeats import sent_in
 from hopfleet.shard.hop_rows import HopRows
-from hopfleet.shard.notebook import gather
 from tests.planner.test_chains import bench
 from tests.support.instant import address
 
 
-def changes(tracer, blocks):
-    """The prefixes whose results so far are outdated."""
-    prober, hops, answers = tracer.prober, HopRows(), Answers()
-    for flow, result in prober.sent:
-        hops.add(flow.vantage, flow.prefix, flow.purpose, result)
-    answers.read(hops.table())
-    rerouting = Rerouting(tracer, Ledger(prober.tasks, gather([])), blocks)
-    return prober.run(rerouting.find_changes(answers.table()))
+def has_left(tracer):
+    """Whether the route is found to have left the router that answered the first probe."""
+    prober, hops, departures = tracer.prober, HopRows(), Departures(tracer, lambda *_: True)
+    flow, result = prober.sent[0]
+    hops.add(flow.vantage, flow.prefix, flow.purpose, result)
+    [sent] = sent_in(hops.table())
+    other = prober.run(departures.find(sent))
+    return other is not None and prober.run(departures.is_steady(sent, other))
 
 
 def finds_change(later, wavering=""):
@@ -28,7 +27,7 @@ def finds_change(later, wavering=""):
     prober, tracer, tree = bench(lambda _: f"a {next(turns)} c", "c")
     prober.run(tracer.ask(tracer.flow(tree, 0), 2, (), "span"))
     tracer.proving.wavering.update(map(address, wavering.split()))
-    return changes(tracer, {0: 0})
+    return has_left(tracer)
 
 
 @pytest.mark.parametrize("wavering", ["old", "new"])
@@ -43,3 +42,11 @@ def test_a_branch_that_drops_its_replies_for_a_while_is_no_route_change():
 @pytest.mark.parametrize(("later", "wavering"), [("new", "old"), ("new * new", ""), ("new", "")])
 def test_a_way_that_is_gone_is_one(later, wavering):
     assert finds_change(later.split(), wavering)
+
+
+def test_a_balancer_that_deals_its_flows_anew_is_none():
+    salt = []
+    prober, tracer, tree = bench(lambda flow: f"a {'xy'[(flow.number + len(salt)) % 2]} c", "c")
+    prober.run(tracer.ask(tracer.flow(tree, 0), 2, (), "span"))
+    salt.append(1)
+    assert not has_left(tracer)

@@ -1,19 +1,21 @@
 """Routes that change in mid-round leave no path that is partly old and partly new."""
 
 from collections import Counter
-from dataclasses import replace
+from operator import itemgetter
+from statistics import median
 
 import pytest
 
 from hopfleet.lab.emulator.drawing import Drawing
-from hopfleet.lab.emulator.tables import Hashed
+from hopfleet.lab.emulator.tables import Fate, Hashed
 from hopfleet.lab.simulator import Conditions
 from hopfleet.lab.simulator.faults import Incident, Mishap
+from hopfleet.maps.manifest import read_manifest
+from hopfleet.maps.reader import Map
 from hopfleet.planner import constants
+from hopfleet.planner.rerouting import Rerouting
 from hopfleet.shard.notebook import gather, to_findings
 from hopfleet.shard.shard import Shard
-from tests.planner.test_chains import bench
-from tests.planner.test_false_reroutes import changes
 from tests.support.scripted import Round
 
 
@@ -28,8 +30,8 @@ def play(drawing, out, **options):
     return Round(network, network.job(), out, drawing.names, **options).check_promises()
 
 
-def ways(result):
-    return {" ".join(result.path(v, p).split()[3:5]) for v in range(4) for p in range(36)}
+def ways(result, prefixes=range(36)):
+    return {" ".join(result.path(v, p).split()[3:5]) for v in range(4) for p in prefixes}
 
 
 def tracing_s(result):
@@ -75,18 +77,6 @@ def test_a_successor_notices_or_finishes_it(tmp_path, searching_s, share):
     assert (result.run.failovers, restarts(result), ways(result)) == (1, 1, {"p q"})
 
 
-@pytest.mark.parametrize(
-    ("moved", "outdated"), [(range(1), range(1)), (range(9), range(10)), (range(400), range(500))]
-)
-def test_a_change_outdates_one_prefix_or_its_block_or_all_that_met_the_router(moved, outdated):
-    ways = {}
-    prober, tracer, tree = bench(lambda flow: ways.get(flow.prefix, "a b c"), "c")
-    for prefix in range(500):
-        prober.run(tracer.ask(replace(tracer.flow(tree, 0), prefix=prefix), 2, (), "span"))
-    ways |= dict.fromkeys(moved, "a x c")
-    assert changes(tracer, {prefix: prefix // 10 for prefix in range(500)}) == set(outdated)
-
-
 def test_a_change_on_the_way_to_one_last_hop_is_noticed(tmp_path):
     """No vantage's walk toward a tree goes there."""
 
@@ -115,17 +105,44 @@ def rerouted_twice(tmp_path, searching_s, share):
 
 
 @pytest.mark.parametrize("share", [0.5, 0.55, 0.6, 0.8, 0.85, 0.9])
-def test_a_change_in_the_second_pass_is_noticed_too(tmp_path, searching_s, share):
+def test_a_second_change_leaves_each_path_whole_too(tmp_path, searching_s, share):
     result = play(rerouted_twice(tmp_path, searching_s, share), tmp_path / "map")
-    assert ways(result) == {"p x"}
+    assert ways(result) <= {"p q", "p x"} and result.score.paths.accuracy.share == 1
 
 
-def test_a_change_after_the_second_pass_has_begun_its_trees_takes_a_third(tmp_path, searching_s):
+def test_a_change_in_mid_repair_takes_another(tmp_path, searching_s):
     once = play(rerouted(searching_s + 2).reroute("p q join", "p x join", 1e6), tmp_path / "once")
-    spanned = max(row["time"] for row in once.rows("hops") if row["step"] == "span")
-    at_s = spanned - once.run.manifest.started
+    last = max((row for row in once.rows("hops") if row["step"] == "span"), key=itemgetter("time"))
+    at_s, prefix = (
+        last["time"] - once.run.manifest.started,
+        Map(once.run.map_dir).prefix_ids([last["prefix"]])[0],
+    )
     result = play(rerouted(searching_s + 2).reroute("p q join", "p x join", at_s), tmp_path / "map")
-    assert (ways(result), restarts(result)) == ({"p x"}, 2)
+    assert (ways(result, [prefix]), restarts(result)) == ({"p x"}, 2)
+    assert ways(result) <= {"p q", "p x"}
+
+
+def test_a_tree_whose_route_changes_once_it_is_finished_stays_as_it_is(tmp_path):
+    quiet = play(rerouted(1e6), tmp_path / "quiet")
+    result = play(rerouted(tracing_s(quiet) + 5), tmp_path / "changed")
+    assert result.run.counters.changes and (ways(result), restarts(result)) == ({"a b"}, 0)
+
+
+@pytest.mark.parametrize("detour", ["p", "p q"])
+@pytest.mark.parametrize("crash_s", [None, 25, 35])
+def test_a_change_on_one_vantages_way_has_only_that_one_walk_again(tmp_path, detour, crash_s):
+    drawing = Drawing(8, "gw# up# in# core").sites("core mid agg# edge#", 6, 3, [Fate.ANSWERS])
+    spans = [
+        row["time"]
+        for row in play(drawing, tmp_path / "quiet").rows("hops")
+        if row["step"] == "span"
+    ]
+    at_s = median(spans) - read_manifest(tmp_path / "quiet").started
+    crashes = Conditions(incidents=(Incident(crash_s, Mishap.CRASH, "shard"),) * bool(crash_s))
+    drawing.reroute("up0 in0 core", f"up0 {detour} core", at_s)
+    result = play(drawing, tmp_path / "changed", conditions=crashes)
+    assert set(gather(result.run.batches)["rerouted"]["vantage"].to_pylist()) == {0}
+    assert result.score.paths.accuracy.share == 1 and (crash_s or not restarts(result))
 
 
 def test_a_wide_balancer_is_no_route_change(tmp_path):
@@ -147,7 +164,8 @@ def test_trees_that_an_earlier_release_kept_from_its_last_map_are_traced_again(t
     def resumed(job, round, index, epoch, now, saved, previous):
         return Shard(job, round, index, epoch, now, stale, previous)
 
-    assert restarts(play(drawing, tmp_path / "resumed", make_shard=resumed)) == 1
+    again = gather(play(drawing, tmp_path / "resumed", make_shard=resumed).run.batches)
+    assert set(again["members"]["prefix"].to_pylist()) == set(range(36))
 
 
 def test_only_the_blocks_behind_a_change_are_traced_again(tmp_path):
@@ -175,7 +193,17 @@ def test_a_round_ends_though_its_routes_never_rest(tmp_path):
     for n in range(10):
         drawing.reroute(f"j{n} a{n} j{n + 1}", f"j{n} b{n} j{n + 1}", 20 + 30 * n)
     result = play(drawing.sites("j10 edge#", 2, targets=3), tmp_path)
-    assert restarts(result) == constants.MOST_RETRACES
+    assert 0 < restarts(result) <= constants.MOST_RETRACES
+
+
+def test_or_though_every_check_finds_a_change(tmp_path, monkeypatch):
+    def check(rerouting, gains):
+        for tree in gains:
+            rerouting._repairer.walk_again(tree, {0})
+
+    monkeypatch.setattr(Rerouting, "check", check)
+    result = play(Drawing(4).sites("core edge", 1, 3, [Fate.ANSWERS]), tmp_path)
+    assert (restarts(result), result.score.paths.accuracy.share) == (constants.MOST_RETRACES, 1)
 
 
 def test_progress_stays_below_the_whole_while_a_part_is_traced_again(tmp_path, searching_s):

@@ -20,12 +20,13 @@ Findings: TypeAlias = dict[str, pa.Table]  # by the names in SCHEMAS; empty tabl
 
 ADDRESS = pa.binary(16)
 NO_PREFIX = 0xFFFFFFFF
+RECHECK = "recheck"  # the step of probes that repeat earlier ones
 
 
 class Purpose(IntEnum):
     MAP = 0
     ALIAS = 1
-    SAMPLE = 2  # full traces that test the inference, and so stay out of it
+    SAMPLE = 2  # full traces and repeats that test the paths, and so stay out of them
     LINK = 3  # past a target that is a router's own address, where no path leads
 
 
@@ -131,6 +132,8 @@ SCHEMAS: dict[str, pa.Schema] = {
     "outdated": _schema(prefix=_U32, id=pa.int64()),
     # The same for the results of one vantage, whose path is then taken back and walked again.
     "rerouted": _schema(prefix=_U32, vantage=_U16, id=pa.int64()),
+    # Interfaces that a route has left in mid-round, and new ones that took their place.
+    "displaced": _schema(address=ADDRESS),
     # It has been traced again since the result with this `id`.
     "retraced": _schema(prefix=_U32, id=pa.int64()),
     # The silences, refusals and loops from before this time have been asked about again.

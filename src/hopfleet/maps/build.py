@@ -20,6 +20,7 @@ from hopfleet.maps.building.branching.learning import with_branches
 from hopfleet.maps.building.common_sources import CommonSources
 from hopfleet.maps.building.compact import AddressBook
 from hopfleet.maps.building.delays import find_delays
+from hopfleet.maps.building.displacements import without_displaced
 from hopfleet.maps.building.estimate import estimate
 from hopfleet.maps.building.hops import Tally, find_witnesses, write_hops
 from hopfleet.maps.building.links import judge
@@ -116,6 +117,7 @@ def build(
         announced = aside.submit(lambda: announcements.of_interfaces)
         interfaces = _interfaces(with_listed_locals(bare.addresses, job.inventory), book, job)
         index = with_branches(bare, identity, pool)
+        index = without_displaced(index, book.ids(found["displaced"]["address"]))
         if job.settings.protocol == "tcp":
             index = withdraw_proxied_arrivals(index)
         index = with_traces(index, own.traces())

@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from contextlib import suppress
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from functools import partial
 from itertools import chain, product
 from typing import NamedTuple
@@ -37,7 +37,7 @@ class _Lead(NamedTuple):
     ending: Ending
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class _Lack:
     """All that is kept of a routing class, since every one may lack a vantage."""
 
@@ -77,13 +77,22 @@ class Absentees:
         }
         self._add(_Lack(absent, leads, members))
 
-    def adopt(self, other: "Absentees", without: set[int]) -> None:
-        """Take over another's classes, but for the prefixes that are traced again."""
+    def hand_over(self, classes: dict[int, set[int]], to: "Absentees", without: set[int]) -> None:
+        """Those classes now lack these vantages too. Other prefixes are traced again."""
+        for lack in {k for prefix in without if (k := self._classes.pop(prefix, None))}:
+            lack.leads[1:] = [lead for lead in lack.leads[1:] if lead.prefix not in without]
+            lack.members = {k: tree for k, tree in lack.members.items() if k.prefix not in without}
+        lacks, self._lacks = self._lacks, []
+        for lack in lacks:
+            if vantages := classes.get(name := lack.leads[0].prefix):
+                lack.vantages |= vantages
+                to._add(lack)
+            elif name not in without:
+                self._lacks.append(lack)
+
+    def adopt(self, other: "Absentees") -> None:
         for lack in other._lacks:
-            if lack.leads[0].prefix not in without:
-                leads = [lead for lead in lack.leads if lead.prefix not in without]
-                members = {k: tree for k, tree in lack.members.items() if k.prefix not in without}
-                self._add(replace(lack, leads=leads, members=members))
+            self._add(lack)
 
     def _add(self, lack: _Lack) -> None:
         self._lacks.append(lack)
@@ -100,8 +109,9 @@ class Absentees:
     def vantages(self) -> set[int]:
         return set().union(*(lack.vantages for lack in self._lacking()))
 
-    async def catch_up(self, present: set[int], at_once: int) -> None:
-        """Each gets one try for each class, and a few more if it is lost again meanwhile."""
+    async def catch_up(self, present: set[int], at_once: int, *, is_early: bool = False) -> None:
+        """Each gets one try for each class, and a few more if it is lost again meanwhile. Those are
+        saved up while it `is_early`."""
         prober = self._tracer.prober
 
         async def fill(lack: _Lack) -> None:
@@ -124,6 +134,7 @@ class Absentees:
                     prober.note("forgone", prefix, vantage, True)
 
         lacks = [lack for lack in self._lacking() if not present.isdisjoint(lack.vantages)]
+        lacks = [lack for lack in lacks if not (is_early and lack.tries)]
         await self._tracer.tasks.each(lacks, fill, min(at_once, len(lacks)))
 
     async def prove_ways_out(self, bad: Iterable[int]) -> None:

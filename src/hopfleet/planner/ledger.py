@@ -1,31 +1,72 @@
 """What a shard has concluded so far, read back from its batches, and what rests on what."""
 
-from collections.abc import Iterable
+from collections import Counter
+from collections.abc import Collection, Iterable
+from typing import Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from hopfleet.core.addresses import Address
-from hopfleet.core.findings import ADDRESS, Findings
+from hopfleet.core.findings import Findings
 from hopfleet.core.tasks import Future, Tasks
-from hopfleet.maps.arrays import last_rows
+from hopfleet.maps.arrays import Array, last_rows, to_numpy
+from hopfleet.maps.index import pair_key
 
-TABLES = "members", "trees", "onward", "heads", "joins", "outdated", "retraced"
+TABLES = "onward", "heads", "joins", "passages"
 MOST_LOOSE = 64  # batches; an Arrow table costs kilobytes however small it is
 
 
+class Written(NamedTuple):
+    """A tree's rows."""
+
+    joins: dict[int, Address]  # where each vantage's head ends
+    onward: dict[Address, tuple[Address | None, int]]
+
+    def spine(self, vantage: int) -> set[Address]:
+        """The interfaces from the end of its head on."""
+        passed: set[Address] = set()
+        at = self.joins.get(vantage)
+        while at and at not in passed:
+            passed.add(at)
+            at = self.onward.get(at, (None, 0))[0]
+        return passed
+
+
 class Ledger:
-    def __init__(self, tasks: Tasks, saved: Findings) -> None:
-        self.last_id: int = pc.max(saved["hops"]["id"]).as_py() or 0  # of any result
+    def __init__(self, tasks: Tasks, saved: Findings, prefixes: int) -> None:
+        self.last_id = 0  # of any result
+        self.outdated: dict[int, int] = {}  # and not traced again since, up to each one's id
+        self.times_retraced: Counter[int] = Counter()
+        self.searched: list[int] = []  # the keys of this shard's own searches
+        self._retraced: dict[int, int] = {}
         self._tasks = tasks
-        self._joined = {name: [saved[name]] for name in TABLES}
+        self._trees, self._bases = np.tile(np.arange(prefixes, dtype=np.uint32), (2, 1))
+        self.is_written = np.zeros(prefixes, bool)  # by tree
+        self._joined = {name: [saved[name][:0]] for name in TABLES}
         self._loose: dict[str, list[pa.Table]] = {name: [] for name in TABLES}
         self._next: Future[None] = Future()
+        self.read(saved)
 
     def read(self, batch: Findings) -> None:
-        if "hops" in batch:
-            self.last_id = max(self.last_id, pc.max(batch["hops"]["id"]).as_py())
+        if hops := batch.get("hops"):
+            self.last_id = max(self.last_id, pc.max(hops["id"]).as_py())
+        if members := batch.get("members"):
+            self._trees[to_numpy(members["prefix"])] = to_numpy(members["tree"])
+        if trees := batch.get("trees"):
+            self._bases[to_numpy(trees["tree"])] = pc.coalesce(trees["base"], trees["tree"])
+            self.is_written[to_numpy(trees["tree"])] = True
+        if searched := batch.get("searched"):
+            self.searched += pc.list_flatten(searched["keys"]).to_pylist()
+        for prefix, id in _rows(batch.get("retraced")):
+            self.times_retraced[prefix] += id > self._retraced.get(prefix, -1)
+            self._retraced[prefix] = id
+            if self.outdated.get(prefix, id) <= id:
+                self.outdated.pop(prefix, None)
+        for prefix, id in _rows(batch.get("outdated")):
+            if id > max(self._retraced.get(prefix, -1), self.outdated.get(prefix, -1)):
+                self.outdated[prefix] = id
         for name in batch.keys() & TABLES:
             (loose := self._loose[name]).append(batch[name])
             if len(loose) == MOST_LOOSE:
@@ -38,44 +79,56 @@ class Ledger:
         """Once it has all that has been noted until now."""
         return self._next
 
-    def __getitem__(self, name: str) -> pa.Table:
-        return pa.concat_tables(self._joined[name] + self._loose[name])
+    def where(self, name: str, column: str, values: Iterable[object] | pa.Array) -> pa.Table:
+        table = pa.concat_tables(self._joined[name] + self._loose[name])
+        return table.filter(pc.is_in(table[column], pa.array(values, table[column].type)))
 
-    def outdated(self) -> set[int]:
-        """The prefixes whose results are outdated, and that have not been traced again since."""
-        since, until = (self._by_prefix(name, "max") for name in ("outdated", "retraced"))
-        return {prefix for prefix, id in since.items() if id > until.get(prefix, -1)}
+    def base(self, tree: int) -> int:
+        """Itself, unless it is a tail."""
+        return int(self._bases[tree])
 
-    def times_retraced(self) -> dict[int, int]:
-        return self._by_prefix("retraced", "count_distinct")
+    def classes(self, prefixes: Array) -> Array:
+        """For each, its tree or that tree's base. A prefix in no tree is a class of its own."""
+        bases: Array = self._bases[self._trees[prefixes]]
+        return bases
 
-    def trees_through(self, interfaces: Iterable[Address]) -> set[int]:
-        """Those with a path that shows any of these, whether measured or inferred."""
-        wanted, heads = pa.array(list(interfaces), ADDRESS), self["heads"]
-        found = [_where(heads, "address", wanted)["id"].combine_chunks()]
-        while len(found[-1]):
-            found.append(_where(heads, "parent", found[-1])["id"].combine_chunks())
-        joined = _where(self["joins"], "head", pa.concat_arrays(found))["tree"]
-        onward = _where(self["onward"], "near", wanted)["tree"]
-        return {*joined.unique().to_pylist(), *onward.unique().to_pylist()}
-
-    def with_dependants(self, prefixes: set[int]) -> set[int]:
+    def with_dependants(self, prefixes: Collection[int], among: Array) -> Array:
         """These, and the members of their trees and of those trees' tails."""
-        trees, members = _standing(self["trees"], "tree"), _standing(self["members"], "prefix")
-        tails = _where(trees, "base", pa.array(list(prefixes), pa.uint32()))["tree"]
-        leaders = prefixes.union(tails.to_pylist())
-        led = _where(members, "tree", pa.array(list(leaders), pa.uint32()))["prefix"]
-        return leaders.union(led.to_pylist())
+        leaders = np.stack([among, self._trees[among], self.classes(among)])
+        found: Array = among[np.isin(leaders, list(prefixes)).any(axis=0)]
+        return found
 
-    def _by_prefix(self, name: str, aggregate: str) -> dict[int, int]:
-        table = self[name].group_by("prefix", use_threads=False).aggregate([("id", aggregate)])
-        columns = (table[each].to_pylist() for each in ("prefix", f"id_{aggregate}"))
-        return dict(zip(*columns, strict=True))
+    def written(self, trees: Collection[int]) -> dict[int, Written]:
+        written = {tree: Written({}, {}) for tree in trees}
+        joins = self._joins(trees)
+        ends = dict(
+            _rows(self.where("heads", "id", joins["head"].unique()).select(["id", "address"]))
+        )
+        for tree, vantage, head in _rows(joins):
+            written[tree].joins[vantage] = ends[head]
+        for tree, near, far, gap in _rows(self.where("onward", "tree", [*trees])):
+            if near is None:
+                written[tree].onward.clear()
+            else:
+                written[tree].onward.setdefault(near, (far, gap))
+        return written
+
+    def passing(self, interfaces: set[Address], tree: int) -> set[int]:
+        """The vantages whose spines in the tree show any of these."""
+        rows = self.written([tree])[tree]
+        found = {each for each in rows.joins if not interfaces.isdisjoint(rows.spine(each))}
+        ids = self._joins([tree])["head"].unique()
+        while heads := self.where("heads", "id", ids):
+            shown = _rows(heads.select(["vantage", "address"]))
+            found.update(vantage for vantage, address in shown if address in interfaces)
+            ids = heads["parent"].unique()
+        return found
+
+    def _joins(self, trees: Collection[int]) -> pa.Table:
+        joins = self.where("joins", "tree", [*trees])
+        joins = joins.take(last_rows(pair_key(*map(to_numpy, joins.columns[:2]))))
+        return joins.filter(pc.greater_equal(joins["head"], 0))
 
 
-def _where(table: pa.Table, column: str, values: pa.Array) -> pa.Table:
-    return table.filter(pc.is_in(table[column], values))
-
-
-def _standing(table: pa.Table, key: str) -> pa.Table:
-    return table.take(last_rows(np.asarray(table[key])))
+def _rows(table: pa.Table | None) -> Iterable[Any]:
+    return zip(*(column.to_pylist() for column in table.columns), strict=True) if table else ()

@@ -2,6 +2,7 @@
 
 from collections import Counter, OrderedDict
 from collections.abc import Iterable, Sequence
+from copy import copy
 from dataclasses import dataclass, field, replace
 from functools import cache
 from itertools import pairwise, product
@@ -211,17 +212,22 @@ class Proving:
             if alias:
                 self._routers[address] = self._routers.setdefault(alias, alias)
 
-    def inherit(self, earlier: "Proving") -> None:
-        """From before an outage or route change, which may have caused its silences and doubts."""
-        self.wavering |= earlier.wavering
-        self._routers |= earlier._routers
-        for near, far, gap in sorted(earlier.proven):
-            if not gap and self.wavering.isdisjoint((near, far)):
-                self._add_proven((near, far, gap))
+    def without_doubts(self, addresses: Iterable[Address]) -> "Proving":
+        """One that shares its proofs, but not what an outage or a route change may have caused.
+        Where these addresses have wavered, links are proved anew."""
+        other = copy(self)
+        other.doubted, other.unsteady, other.wavering_from = set(), set(), set()
+        other._failures, other._failed_from, other._ends = Counter(), {}, OrderedDict()
+        for address in self.wavering.intersection(addresses):
+            self.proven.difference_update(self._into.get(address, ()))
+            self.proven.difference_update(
+                (address, far, 0) for far in self.links.fars.get(address, ())
+            )
+        return other
 
     async def finish(self) -> None:
         """Ask the silences again, and wait for the proofs that new suspicions have reopened."""
-        gaps, self._gaps = self._gaps, []
+        gaps, self._gaps[:] = self._gaps[:], []
         await self._prober.tasks.each(gaps, self._ask_again, min(len(gaps), constants.MOST_WALKS))
         await self._reviews.finish()
 

@@ -6,7 +6,7 @@ its prefix are outdated. Only saved results are read, so this serves every step,
 
 import math
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Callable, Hashable, Iterable
 from itertools import count
 
 import numpy as np
@@ -35,21 +35,34 @@ _EXEMPT = pa.array(["census", "check", "twin"])
 class Rechecks:
     """A *run* is one pair's unanswered probes, between which it drew no reply from as far."""
 
-    def __init__(self, prober: Prober, saved: Findings) -> None:
-        self._prober = prober
+    def __init__(
+        self, prober: Prober, saved: Findings, outdate: Callable[[list[int], int], None]
+    ) -> None:
+        self._prober, self._outdate = prober, outdate
         self._noted: float = pc.max(saved["rechecked"]["time"]).as_py() or 0.0
         hops = saved["hops"]
         self._unread = originals(hops.filter(pc.greater_equal(hops["time"], self._noted)))
         self._distances = _Distances(SLOTS)
         self._runs: dict[int, list[Sent]] = {}  # by pair
-        self._stops: set[tuple[int, Address]] = set()  # prefixes, and who refuses or loops them
+        self._stops: set[Hashable] = set()  # who has refused or looped a prefix in this trace
         self._checks, self._numbers = Group(prober.tasks), count()
         self._waiting: dict[int, float] = {}  # the time of each check's first probe
-        self._outdated: set[int] = set()
+        self._outdated: dict[int, float] = {}  # by prefix, until when its results are
 
-    async def read(self, hops: pa.Table, until: float) -> None:
+    def read(self, hops: pa.Table, until: float) -> None:
         """Take further results. All that were sent before `until` have come by now."""
-        hops = pa.concat_tables([self._unread, hops]).sort_by("time")
+        self._unread = pa.concat_tables([self._unread, hops])
+        self._checks.start(self._read(until))
+
+    def reopen(self, prefixes: list[int]) -> None:
+        """These are traced again from now on."""
+        self._outdated |= dict.fromkeys(prefixes, self._prober.now)
+
+    def _is_outdated(self, sent: Sent) -> bool:
+        return sent.time < self._outdated.get(sent.prefix, 0)
+
+    async def _read(self, until: float) -> None:
+        hops = self._unread.sort_by("time")
         ripe = int(to_numpy(hops["time"]).searchsorted(until))
         hops, self._unread = hops[:ripe], hops[ripe:]
         pairs = to_numpy(hops["prefix"]).astype(np.int64) << 16 | to_numpy(hops["vantage"])
@@ -71,14 +84,12 @@ class Rechecks:
         firsts = (run[0].time for run in self._runs.values())
         self._note(min(until, self._prober.now, *firsts, *self._waiting.values()))
 
-    async def finish(self, hops: pa.Table) -> None:
-        """Take the last results of a pass, and wait until all have been asked about."""
+    async def finish(self) -> None:
+        """Wait until all the results so far have been asked about."""
         began = self._prober.now
-        await self.read(hops, math.inf)
+        await self._read(math.inf)
         await self._checks.finish()
         self._note(began)
-        self._stops.clear()
-        self._outdated.clear()
 
     def _have_looped(self, hops: pa.Table) -> Array:
         """A vantage's flows differ in length too, so between them only a second turn tells."""
@@ -94,6 +105,10 @@ class Rechecks:
             self._prober.note("rechecked", time)
 
     def _take(self, sent: Sent, pair: int, has_passed: bool) -> None:
+        if self._is_outdated(sent):
+            return
+        if pair in self._runs and self._is_outdated(self._runs[pair][0]):
+            del self._runs[pair]
         if sent.responder is None:
             self._runs.setdefault(pair, []).append(sent)
             return
@@ -102,7 +117,8 @@ class Rechecks:
         self._close([k for k in run if k.hop_limit <= sent.hop_limit and k.time < drained])
         if further := [each for each in run if each.hop_limit > sent.hop_limit]:
             self._runs[pair] = further
-        if not has_passed and (stop := (sent.prefix, sent.responder)) not in self._stops:
+        stop = sent.prefix, sent.responder, self._outdated.get(sent.prefix)
+        if not has_passed and stop not in self._stops:
             self._stops.add(stop)
             self._start([sent], 1)
 
@@ -115,9 +131,9 @@ class Rechecks:
         async def check() -> None:
             await self._prober.until(outages.due(probes[0].time))
             reply = await self._contradiction(probes, needed)
-            if reply and prefix not in self._outdated:
-                self._outdated.add(prefix)
-                self._prober.note("outdated", prefix, reply.id)
+            if reply and not self._is_outdated(probes[0]):
+                self._outdated[prefix] = math.inf
+                self._outdate([prefix], reply.id)
             del self._waiting[number]
 
         number, prefix = next(self._numbers), probes[0].prefix
@@ -133,7 +149,7 @@ class Rechecks:
             return None
         if sum(times[each] for each in replies) < needed:
             replies |= await self._replies(asks[constants.FEW_TRIES : constants.MOST_TRIES])
-        if sum(times[each] for each in replies) < needed or probes[0].prefix in self._outdated:
+        if sum(times[each] for each in replies) < needed or self._is_outdated(probes[0]):
             return None
         sent, reply = next(iter(replies.items()))
         turns = constants.PROOF_TURNS
@@ -151,7 +167,7 @@ class Rechecks:
 
     async def _reply(self, sent: Sent) -> Result | None:
         await self._prober.until(outages.due(sent.time))
-        if sent.prefix in self._outdated:
+        if self._is_outdated(sent):
             return None
         footprint = [(sent.responder, 0.9)] if sent.responder else []
         result = await repeat(self._prober, sent, footprint, sent.prefix)

@@ -7,11 +7,10 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from hopfleet.core.addresses import Address
-from hopfleet.core.findings import NO_PREFIX, Purpose
+from hopfleet.core.findings import NO_PREFIX, RECHECK, Purpose
 from hopfleet.core.probes import Method, Result
 from hopfleet.planner.probing import Flow, Footprint, Prober
 
-STEP = "recheck"
 WAVE = 4
 RARE_WAY_TURNS = 224  # in which a way that one packet in 32 takes shows, but for once in 1,000
 
@@ -37,7 +36,9 @@ class Sent(NamedTuple):
 
 def originals(hops: pa.Table) -> pa.Table:
     """The results that were sent toward a prefix, and repeat no others."""
-    is_original = pc.and_(pc.not_equal(hops["prefix"], NO_PREFIX), pc.not_equal(hops["step"], STEP))
+    is_original = pc.and_(
+        pc.not_equal(hops["prefix"], NO_PREFIX), pc.not_equal(hops["step"], RECHECK)
+    )
     return hops.filter(is_original)
 
 
@@ -49,7 +50,7 @@ async def repeat(prober: Prober, sent: Sent, footprint: Footprint, kin: Hashable
     """None also if its vantage is away, which is no reason to wait."""
     if sent.vantage not in prober.alive:
         return None
-    return await prober.probe(sent.again(), sent.hop_limit, footprint, (STEP, kin), sent.wait_s)
+    return await prober.probe(sent.again(), sent.hop_limit, footprint, (RECHECK, kin), sent.wait_s)
 
 
 async def count_losses(

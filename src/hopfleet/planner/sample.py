@@ -6,7 +6,7 @@ by the multipath detection algorithm, and the map's builder compares that with w
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Hashable, Iterable
+from collections.abc import Callable, Hashable, Iterable
 from contextlib import suppress
 from dataclasses import replace
 from random import Random
@@ -48,10 +48,11 @@ class Sample:
         self._prober, self._flows = tracer.prober, tracer.flows
         self._proving, self._vantages = tracer.proving, tracer.vantages
         wanted = {(*pair, False) for pair in sample_of(job)} | {(*p, True) for p in job.watched}
+        own = {prefix for _, prefix, _ in wanted}.intersection(prefixes)
+        self._all = sorted(pair for pair in wanted if pair[1] in own)
         if done := saved.get("full_traces"):
             wanted -= set(zip(*(column.to_pylist() for column in done.columns), strict=True))
-        own = {prefix for _, prefix, _ in wanted}.intersection(prefixes)
-        self._pairs = sorted(pair for pair in wanted if pair[1] in own)
+        self._pairs = [pair for pair in self._all if pair in wanted]
         tracer.random.shuffle(self._pairs)
         self._begun = _begun(saved, [prefix for _, prefix, _ in self._pairs])
         self._failures = Counter[tuple[int, int, bool]]()
@@ -66,6 +67,12 @@ class Sample:
         pairs = [pair for pair in self._pairs if pair[0] in alive]
         self._pairs = [pair for pair in self._pairs if pair[0] not in alive]
         await self._prober.tasks.each(pairs, self._trace_pair, width)
+
+    async def trace_again(self, is_outdated: Callable[[int, int], bool]) -> None:
+        """Those pairs that have been begun, and whose results are outdated."""
+        waiting = set(self._pairs)
+        pairs = [pair for pair in self._all if is_outdated(*pair[:2]) and pair not in waiting]
+        await self._prober.tasks.each(pairs, self._trace_pair, constants.FEWEST_SAMPLED_AT_ONCE)
 
     @property
     def vantages(self) -> set[int]:

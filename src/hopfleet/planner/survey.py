@@ -1,6 +1,6 @@
 """A shard's whole plan for a round: map every block, and again whatever later replies outdate."""
 
-from collections import defaultdict
+import math
 from collections.abc import Iterable, Mapping, Sequence
 from functools import partial
 from pathlib import Path
@@ -12,9 +12,7 @@ import pyarrow.compute as pc
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import SCHEMAS, Findings
 from hopfleet.core.job import Job
-from hopfleet.core.tasks import Work
-from hopfleet.maps.arrays import to_numpy
-from hopfleet.maps.hops import outdated_ids
+from hopfleet.maps.hops import Outdated
 from hopfleet.planner import constants
 from hopfleet.planner.backlog import Backlog
 from hopfleet.planner.blocks import blocks_of
@@ -23,8 +21,8 @@ from hopfleet.planner.ledger import Ledger
 from hopfleet.planner.mapper import Mapper
 from hopfleet.planner.probing import Prober, Progress, Row
 from hopfleet.planner.rechecks import Rechecks
+from hopfleet.planner.repairs import Repairs
 from hopfleet.planner.repeats import originals
-from hopfleet.planner.rerouting import Answers, Rerouting
 from hopfleet.planner.sample import Sample, sample_of
 from hopfleet.planner.tracer import Tracer
 
@@ -33,7 +31,7 @@ SHARED = ("stand_ins", "links", "aliases", "crossed", "claimed", "searched", "ba
 
 READ_S = 5.0  # between readings of the results; by then a probe's has come
 
-_NOTHING = {name: schema.empty_table() for name, schema in SCHEMAS.items()}
+_NO_HOPS = SCHEMAS["hops"].empty_table()
 
 
 class Survey:
@@ -49,30 +47,24 @@ class Survey:
         previous: Path | None,
     ) -> None:
         self._prober, self._job = prober, job
-        self._new_tracer = partial(Tracer, prober, job, random, index)
-        self._identities: dict[Address, Address] = {}
         blocks: list[list[int]] = [block.tolist() for block in blocks_of(job, index)]
-        self._block_of = {prefix: block[0] for block in blocks for prefix in block}
-        prefixes = list(self._block_of)
-        self._targets = len(prefixes)
+        prefixes = [prefix for block in blocks for prefix in block]
+        self._prefixes, self._given = prefixes, set[int]()  # to other shards
         self._mixed = [block for block in blocks if not job.targets.asn[block[0]]]
         origins = [block for block in blocks if job.targets.asn[block[0]]]
         # All results toward a prefix must be one shard's, as only those have an order.
         pinned = {prefix for _, prefix in (*sample_of(job), *job.watched)}
         for table in "hops", "ends", "outdated":
             pinned.update(saved[table]["prefix"].unique().to_pylist())
-        pinned.update(prefixes * (len(saved["kept"]) > 0))
         offers = [tuple(row.values()) for row in saved["backlogs"][-1:].to_pylist()]
         self._backlog = Backlog(prober, job, index, origins, pinned, offers, self._let_go)
-        self._ledger = Ledger(prober.tasks, saved)
+        self._ledger = Ledger(prober.tasks, saved, len(job.targets))
         self._is_upgraded = len(saved["kept"]) > 0
-        if self._is_upgraded and not len(saved["afresh"]):
-            prober.note("afresh", self._ledger.last_id)
-            for table in "outdated", "retraced":
-                self._note(table, self._ledger.last_id, prefixes)
-            saved = _NOTHING
+        if self._is_upgraded:
+            prober.note("afresh", 0)
+            saved = saved | {"hops": saved["hops"].filter(pc.field("time").is_valid())}
 
-        tracer = self._new_tracer()
+        tracer = Tracer(prober, job, random, index)
         self.census = Census(
             prober, job, tracer.flows, random, saved, previous, tracer.vantages, tracer.proving.loss
         )
@@ -80,134 +72,105 @@ class Survey:
             tracer, self.census, saved, len(prefixes), _placed(saved), replaces=self._is_upgraded
         )
         saved = _without_outdated(saved, len(job.targets))
-        self._samples = [Sample(tracer, job, prefixes, saved)]
-        self._is_mapped = False
-        self._share = 1.0  # of the targets, that the mapper has
-
-        self._rechecks = Rechecks(prober, saved)
-        self._answers = Answers()
-        self._answers.read(originals(saved["hops"]))
-        self._unread, self._read_at = [_NOTHING["hops"]], prober.now
+        self._sample = Sample(tracer, job, prefixes, saved)
+        self._rechecks = Rechecks(prober, saved, self._outdate)
+        self._repairs = Repairs(
+            self._mapper, job, self._ledger, self._sample, self._rechecks.reopen
+        )
+        self._repairs.answers.read(originals(saved["hops"]))
+        self._unread, self._read_at = [_NO_HOPS], prober.now
+        self._is_mapped = self._is_repairing = False
         prober.subscribe(self._read)
 
     async def run(self) -> None:
-        await self._map(self._map_all())
-        await self._repair()
+        mapper, tasks = self._mapper, self._prober.tasks
+        others = [tasks.spawn(each) for each in (self._run_sample(), self._serve_absentees())]
+        await self._map_all()
+        self._is_mapped = True
+        await tasks.gather([mapper.leads.finish(), self._appeal()])
+        for each in others:
+            await each
+        await self._conclude()
 
     async def catch_up(self) -> bool:
-        tracer, absentees = self._mapper.tracer, self._mapper.absentees
-        back = absentees.vantages.intersection(self.census.trusted())
-        if back or any(each.vantages.intersection(self._prober.alive) for each in self._samples):
-            await absentees.catch_up(back, tracer.at_once)
+        absentees, appeals, alive = self._mapper.absentees, self.census.appeals, self._prober.alive
+        is_back = not absentees.vantages.isdisjoint(self.census.trusted())
+        if is_back or not (self._sample.vantages | appeals.awaited).isdisjoint(alive):
+            await self._repairs.catch_up()
             await self._conclude()
-        await self._repair()
-        absent = self._mapper.absentees.vantages - self.census.vantages.bad
-        awaited = self.census.appeals.awaited
-        return bool(absent or awaited or any(each.vantages for each in self._samples))
+        absent = absentees.vantages - self.census.vantages.bad
+        return bool(absent or appeals.awaited or self._sample.vantages)
 
     async def _map_all(self) -> None:
-        mapper = self._mapper
+        mapper, endless = self._mapper, {prefix for block in self._mixed for prefix in block}
 
         def note_origin(prefixes: list[int]) -> None:
-            self._block_of.update(dict.fromkeys(prefixes, prefixes[0]))
+            self._prober.tasks.after(self._ledger.updated(), self._repairs.release, prefixes)
+            endless.difference_update(prefixes)
 
         if self.census.last:
-            mapper.recall(self.census.last, self._job, list(self._block_of))
+            mapper.recall(self.census.last, self._job, self._prefixes)
         start = partial(mapper.start, then=note_origin)
         regrouping = self.census.regroup(self._mixed, mapper.tracer.at_once, start)
         mapping = mapper.work_off(self._backlog, note_origin)
         await self._prober.tasks.gather([mapping, regrouping, self._backlog.offer()])
         await mapper.finish()
+        for block in self._mixed:  # without a last hop, a prefix has come to no origin
+            self._repairs.release([prefix for prefix in block if prefix in endless])
 
     def _let_go(self, block: list[int]) -> None:
-        for prefix in block:
-            del self._block_of[prefix]
+        self._given.update(block)
 
-    async def _map(self, blocks: Work[None]) -> None:
-        mapper, tasks = self._mapper, self._prober.tasks
-        self._is_mapped = False
-        sample = tasks.spawn(self._sample())
-        await blocks
-        self._is_mapped = True
-        leads = tasks.spawn(mapper.leads.finish())
-        await self.census.redeem()
-        await mapper.absentees.catch_up(set(self.census.trusted()), mapper.tracer.at_once)
-        await mapper.absentees.prove_ways_out(self.census.vantages.bad)
-        changes = tasks.spawn(self._find_changes())
-        await sample
-        await leads
-        await tasks.gather([self._conclude(), self._hear_appeals()])
-        await changes
+    def _outdate(self, prefixes: Iterable[int], until: int) -> None:
+        """A few probes go toward prefixes that are then handed over."""
+        self._repairs.trace_again(set(prefixes) - self._given, until)
 
-    async def _sample(self) -> None:
+    async def _run_sample(self) -> None:
         """Not long after the census, or its silences would be the last to be asked about again."""
         while not (
             self._is_mapped
             or self._mapper.progress >= constants.SAMPLE_FROM
-            or self.census.ended >= len(self._block_of)
+            or self.census.ended >= len(self._prefixes) - len(self._given)
         ):
             await self._prober.sleep(constants.REPRICE_S)
-        await self._samples[-1].run()
+        await self._sample.run()
+
+    async def _serve_absentees(self) -> None:
+        due = self._prober.now + READ_S
+        while not self._is_mapped:
+            if self._prober.now > due:
+                await self._repairs.catch_up(is_early=True)
+                due = self._prober.now + 2 * READ_S  # so that repairs can begin in between
+            await self._prober.sleep(constants.REPRICE_S)
+        await self.census.redeem()
+        await self._repairs.catch_up()
+        await self._mapper.absentees.prove_ways_out(self.census.vantages.bad)
 
     async def _conclude(self) -> None:
-        tracer, tasks = self._mapper.tracer, self._prober.tasks
-        await tasks.gather(each.run() for each in self._samples)
-        await tracer.pairings.finish()
+        """A repair leaves silences to ask about again, and those may call for another."""
+        tracer, ended = self._mapper.tracer, -1
+        while ended < self._repairs.ended:
+            ended = self._repairs.ended
+            await self._sample.run()
+            await tracer.pairings.finish()
+            await tracer.tasks.gather([self._recheck(), tracer.proving.finish(), self._appeal()])
+            await self._read_now()
+            while self._is_repairing:
+                await self._prober.sleep(constants.REPRICE_S)
+                await self._read_now()
+
+    async def _recheck(self) -> None:
+        await self._read_now()
+        await self._prober.tasks.gather([self._rechecks.finish(), self._repairs.find_displaced()])
+
+    async def _appeal(self) -> None:
+        """A repair that begins meanwhile will do."""
+        until = self._ledger.last_id
+        self._outdate(await self.census.appeals.decide(), until)
+
+    async def _read_now(self) -> None:
+        self._read_at = -math.inf
         await self._ledger.updated()
-        await tasks.gather([self._rechecks.finish(self._take_results()), tracer.proving.finish()])
-        await self._ledger.updated()
-        self._take_results()  # which were all repeats
-
-    async def _find_changes(self) -> None:
-        await self._ledger.updated()
-        await self._rechecks.read(self._take_results(), self._prober.now - READ_S)
-        rerouting = Rerouting(self._mapper.tracer, self._ledger, self._block_of)
-        changed = await rerouting.find_changes(self._answers.table())
-        self._note("outdated", self._ledger.last_id, sorted(self._retraceable(changed)))
-
-    async def _hear_appeals(self) -> None:
-        if fallen := await self.census.appeals.decide():
-            await self._ledger.updated()
-            self._note("outdated", self._ledger.last_id, sorted(self._retraceable(fallen)))
-
-    async def _repair(self) -> None:
-        while True:
-            await self._hear_appeals()
-            await self._ledger.updated()
-            if not (outdated := self._retraceable(self._ledger.outdated())):
-                return
-            await self._retrace(self._ledger.with_dependants(outdated))
-
-    async def _retrace(self, prefixes: set[int]) -> None:
-        """With an empty graph, since the old one may offer links and ends that are gone. What was
-        proved a link needs no second proof."""
-        old, tracer, since = self._mapper, self._new_tracer(), self._ledger.last_id
-        blocks: defaultdict[int, list[int]] = defaultdict(list)
-        for prefix in sorted(prefixes):
-            blocks[self._block_of[prefix]].append(prefix)
-            self._prober.note("outdated", prefix, since)
-        tracer.vantages = old.tracer.vantages
-        tracer.graph.identify(self._identities)
-        tracer.proving.inherit(old.tracer.proving)
-        # The others' routes are checked once more, and not for ever: some route always changes.
-        self._answers.forget(self._block_of if self._ledger.times_retraced() else prefixes)
-        self.census.reopen()
-        self._share = len(prefixes) / len(self._block_of)
-        self._mapper = Mapper(tracer, self.census, _NOTHING, len(prefixes), replaces=True)
-        self._mapper.absentees.adopt(old.absentees, without=prefixes)
-        self._samples.append(Sample(tracer, self._job, prefixes, _NOTHING))
-        largest_first = sorted(blocks.values(), key=len, reverse=True)
-        self._mapper.start(largest_first, partial(self._note, "retraced", since))
-        await self._map(self._mapper.finish())
-
-    def _retraceable(self, prefixes: set[int]) -> set[int]:
-        """The census sends a few probes toward other shards' prefixes too."""
-        times, most = self._ledger.times_retraced(), constants.MOST_RETRACES
-        return {k for k in prefixes if k in self._block_of and times.get(k, 0) < most}
-
-    def _note(self, table: str, id: int, prefixes: Iterable[int]) -> None:
-        for prefix in prefixes:
-            self._prober.note(table, prefix, id)
 
     def _read(self, batch: Findings) -> None:
         self._ledger.read(batch)
@@ -215,14 +178,12 @@ class Survey:
             self.follow("aliases", [tuple(row.values()) for row in aliases.to_pylist()])
         if "hops" in batch:
             self._unread.append(batch["hops"])
-            if (until := self._prober.now - READ_S) >= self._read_at:
-                self._prober.tasks.spawn(self._rechecks.read(self._take_results(), until))
-
-    def _take_results(self) -> pa.Table:
-        hops = originals(pa.concat_tables(self._unread).combine_chunks())
-        self._unread, self._read_at = [_NOTHING["hops"]], self._prober.now
-        self._answers.read(hops)
-        return hops
+        if (until := self._prober.now - READ_S) >= self._read_at:
+            hops = originals(pa.concat_tables(self._unread).combine_chunks())
+            self._unread, self._read_at = [_NO_HOPS], self._prober.now
+            self._rechecks.read(hops, until)
+            self._repairs.answers.read(hops)
+            self._is_repairing = self._repairs.advance()
 
     def follow(self, table: str, rows: Sequence[Row]) -> None:
         if table == "backlogs":
@@ -231,25 +192,26 @@ class Survey:
             self._mapper.follow(table, rows)
 
     def identify(self, identities: Mapping[Address, Address]) -> None:
-        self._identities |= identities
+        self._repairs.identify(identities)
         self._mapper.tracer.graph.identify(identities)
         self._mapper.census.identify(identities)
 
     def progress(self) -> Progress:
-        done = 1 - self._share * (1 - self._mapper.progress)
+        again = sum(count * (1 - each.progress) for each, count in self._repairs.running.items())
+        done = max(self._mapper.progress - again / max(len(self._prefixes), 1), 0)
         blind = sorted(self.census.vantages.bad)
-        return Progress(self._targets, self.census.ended, done, blind, 1 + self._is_upgraded)
+        return Progress(len(self._prefixes), self.census.ended, done, blind, 1 + self._is_upgraded)
 
 
 def _without_outdated(saved: Findings, prefixes: int) -> Findings:
     """Without the results from before a change, and the full traces that may rest on them."""
     hops, traces, outdated = saved["hops"], saved["full_traces"], saved["outdated"]
-    if not len(outdated):
+    if not (outdated or saved["rerouted"]):
         return saved
-    since = outdated_ids(outdated, prefixes).take(to_numpy(hops["prefix"]), mode="clip")
+    stale = pa.concat_arrays([each["prefix"].unique() for each in (outdated, saved["rerouted"])])
     return saved | {
-        "hops": hops.filter(to_numpy(hops["id"]) > since),
-        "full_traces": traces.filter(pc.invert(pc.is_in(traces["prefix"], outdated["prefix"]))),
+        "hops": hops.filter(~Outdated(saved, prefixes).covers(hops)),
+        "full_traces": traces.filter(pc.invert(pc.is_in(traces["prefix"], stale))),
     }
 
 

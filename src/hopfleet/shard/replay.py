@@ -69,6 +69,11 @@ class Replay:
         order = np.lexsort((to_numpy(hops["id"]), keys))
         self._keys, self._hops = keys[order], hops.take(order)
         self._pairs: dict[int, _Pair] = {}
+        self._outdated: set[int] = set()  # prefixes, since the takeover
+
+    def follow(self, batch: Findings) -> None:
+        for name in batch.keys() & {"outdated", "rerouted"}:
+            self._outdated.update(batch[name]["prefix"].to_pylist())
 
     def answer(self, flow: Flow, hop: int, step: str, wait_s: float) -> Result | None:
         """A flow that was drawn at random becomes one that the predecessor drew for the same."""
@@ -77,7 +82,8 @@ class Replay:
             if first < end:
                 own = self._addresses[flow.prefix].tobytes()
                 self._pairs[key] = _Pair(self._hops[first:end], own)
-        pair = self._pairs.get(key) if flow.purpose is Purpose.MAP else None
+        may_serve = flow.purpose is Purpose.MAP and flow.prefix not in self._outdated
+        pair = self._pairs.get(key) if may_serve else None
         result, flow.drawn = pair.answer(flow, hop, step, wait_s) if pair else None, None
         return result
 

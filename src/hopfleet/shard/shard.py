@@ -94,6 +94,7 @@ class Shard:
 
         prober.sent = len(tables["hops"])
         prober.replay = Replay(job, tables, now) if prober.sent else None
+        prober.subscribe(lambda batch: prober.replay.follow(batch) if prober.replay else None)
         prober.gauges.restore(tables["hops"])
         prober.attendance.expect(tables["hops"]["vantage"].unique().to_pylist())
         prober.attendance.excuse(job.departed)

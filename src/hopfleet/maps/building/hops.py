@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from hopfleet.core.findings import NO_PREFIX, Findings, Purpose
+from hopfleet.core.findings import NO_PREFIX, RECHECK, Findings, Purpose
 from hopfleet.core.probes import PORT_UNREACHABLE, Method, Outcome
 from hopfleet.core.pruning import HOPS
 from hopfleet.maps import index as ix
@@ -312,6 +312,7 @@ def _write_part(
     sightings, habits = sight(Answers(*(column[counts] for column in heard)))
     is_alias = purpose == Purpose.ALIAS
     arrived = mapping & (shown == Outcome.REACHED)
+    sample = table.filter(purpose == Purpose.SAMPLE)
     return _Part(
         routers=responder[routed & elsewhere & (is_alias | ~refused)],
         asked=responder[routed & is_alias],
@@ -330,5 +331,5 @@ def _write_part(
         arrivals=distinct(ix.pair_key(prefix[arrived], vantage[arrived])),
         sightings=sightings,
         habits=habits,
-        sample=table.filter(purpose == Purpose.SAMPLE),
+        sample=sample.filter(pc.invert(pc.is_in(sample["step"], pa.array([RECHECK])))),
     )

@@ -5,7 +5,7 @@ from beyond one, or some probe was refused on the way.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Hashable, Mapping
+from collections.abc import Container, Hashable, Mapping
 from contextlib import suppress
 
 from hopfleet.core.addresses import is_identity
@@ -45,6 +45,10 @@ class Appeals:
         end = self._context.ends.get(flow.prefix)
         if end and end.last_hop and _is_from_beyond(end, flow, reply):
             self._passed[self._place(flow.prefix, end)] = flow.prefix, end, flow.vantage
+
+    def forget(self, prefixes: Container[int]) -> None:
+        """These are traced again."""
+        self._refusals.forget(prefixes)
 
     async def decide(self) -> set[int]:
         """The prefixes whose ends fall."""

@@ -4,7 +4,7 @@ The map shows a pair its own refusal, whichever step drew it. So these must outl
 """
 
 from collections import defaultdict
-from collections.abc import Hashable
+from collections.abc import Container, Hashable
 
 import pyarrow.compute as pc
 
@@ -41,6 +41,9 @@ class Refusals:
             answer = reply.responder, reply.time, reply.wait_s
             sent = Sent(flow.vantage, flow.prefix, Purpose.MAP, *probe, *answer)
             self._firsts[flow.prefix, reply.responder] = sent
+
+    def forget(self, prefixes: Container[int]) -> None:
+        self._firsts = {key: sent for key, sent in self._firsts.items() if key[0] not in prefixes}
 
     async def find_passed(self) -> set[int]:
         """The prefixes with one that does not come again. A few of a router's speak for all that it
