@@ -38,7 +38,6 @@ DEALT_S = 5.0  # of replies for each vantage, at a last hop that limits each sou
 OPINIONS = 3  # vantages, the fewest that have a majority
 MOST_OPINIONS = 32  # vantages, for a last hop or a block without any; a tenth may differ
 WITNESS_PROBES = 8  # that one sends, as a rule, to find where its path ends
-WITNESSES_AT_ONCE = 4  # at one router, which no bucket minds
 STOPS_IN_A_ROW = 8  # that are set aside for one prefix; few origins have more providers
 HOST_TRIES = 8  # of which one would take the longer of two per-packet branches
 USUAL_ENDS = loops.USUAL_ENDS

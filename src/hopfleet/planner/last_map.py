@@ -40,6 +40,10 @@ class LastMap:
             return None
         return End(Ending(ending), self.addresses[last_hop], old.hop.item(row), vantage)
 
+    def loops(self, prefix: int) -> bool:
+        row = self.prefixes.item(prefix)
+        return bool(row != NONE and self._old.ending.item(row) == Ending.LOOP)
+
     def tree(self, prefix: int) -> int:
         """That it was a member of, or NONE."""
         row = self.prefixes.item(prefix)

@@ -53,6 +53,9 @@ class Context:
     first_turns: dict[Address, set[tuple[int, Address | None]]] = field(default_factory=dict)
     # By a last hop with silent routers after it: the prefixes that answer, and from how far.
     hidden_hosts: dict[Address, dict[int, int]] = field(default_factory=dict)
+    # By a last hop: the addresses in its prefixes' loops, for any vantage.
+    looped: defaultdict[Address, set[Address]] = field(default_factory=lambda: defaultdict(set))
+    stood_in: Counter[Address] = field(default_factory=Counter)  # replies, for a spared last hop
     firewalls: set[Address] = field(default_factory=set)  # that refuse from another address
     passers: set[int] = field(default_factory=set)  # vantages that have got past others' stops
     reviewed: set[int] = field(default_factory=set)  # keys of blocks and of last hops that are done
@@ -73,11 +76,14 @@ class Context:
     def last_end(self, prefix: int) -> End | None:
         return self.last.end(prefix) if self.last else None
 
-    def spares_second_opinion(self, last_hop: Address) -> bool:
-        is_cheap = not self.prober.learned_rate(last_hop)
-        return is_identity(last_hop) and self._second_opinions.spares(
-            last_hop, unless_cool=is_cheap
-        )
+    def spares_second_opinion(self, last_hop: Address, ways_in: set[Address]) -> bool:
+        """Unless those that answer in its place would then need longer than it does."""
+        rate, pool = self.prober.learned_rate, self._second_opinions
+        if not (is_identity(last_hop) and pool.spares(last_hop, unless_cool=not rate(last_hop))):
+            return False
+        most = pool.counts[self.router(last_hop)]
+        has_room = (not rate(k) and self.stood_in[self.router(k)] < most for k in ways_in)
+        return bool(rate(last_hop)) or all(has_room)
 
     def await_others(self, ends: Mapping[int, End], present: set[int]) -> bool:
         """If too few vantages have tried these ends, the others do once they come."""

@@ -11,7 +11,7 @@ from contextlib import suppress
 
 from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.findings import Ending
-from hopfleet.core.tasks import Group
+from hopfleet.core.tasks import Future, Group
 from hopfleet.planner import constants
 from hopfleet.planner.allowance import Allowance
 from hopfleet.planner.census.asker import Context, Unheard
@@ -70,6 +70,7 @@ class Block:
         self._suspects: dict[int, End] = {}  # a predecessor's, which need another trace
         self._glimpses: dict[int, End] = {}  # and those that need a second opinion
         self._further: dict[int, End | None] = {}  # what a witness found past a prefix's stop
+        self._stirred = Future[None]()  # by an end, once only loops are left
         self._behind: Counter[Address] = Counter()
 
     async def find(self, inherited: Inheritance) -> None:
@@ -78,16 +79,27 @@ class Block:
         self._saved.begin(prefixes)
         self._untraced.update(prefixes)
         self._context.random.shuffle(prefixes)  # so that each last hop has work from the start
-        if last := self._context.last:
-            prefixes.sort(key=last.standing)
+        if last := self._context.last:  # trees wait for their leaders, and loops take longest
+            prefixes.sort(key=lambda prefix: (last.standing(prefix), not last.loops(prefix)))
         resumed = self._suspects.keys() | self._glimpses
         rest = [prefix for prefix in prefixes if prefix not in resumed]
         cohorts = Cohorts(self._context, self._descents, self._views, self, rest)
-        await self._prober.tasks.gather([self._trace_all(sorted(resumed)), cohorts.run()])
+        tasks = self._prober.tasks
+        tracing = tasks.spawn(tasks.gather([self._trace_all(sorted(resumed)), cohorts.run()]))
+        tasks.after(tracing, self._stir)
+        await self._stirred  # nothing waits for the loops
+        await cohorts.ask_spared()
         self._stops.top_up()
-        self._call_witnesses()
-        await self._sweep(self._saved.ends)
+        while self._stirred.done:
+            self._stirred = Future()
+            self._call_witnesses()
+            await self._sweep(self._saved.ends)
+            if not tracing.done:
+                await self._stirred
         self._on_traced()
+
+    def _stir(self) -> None:
+        self._prober.tasks.resolve(self._stirred, None)
 
     async def settle(self) -> None:
         """Until none can be revised any more."""
@@ -206,7 +218,8 @@ class Block:
         review, saved = self._review, self._saved
         await review.sweep(other_than)
         # The others' ends may have changed the reading of a loop.
-        for prefix, (view, trace) in review.at_rest(review.open).items():
+        due = [prefix for prefix in review.open if prefix not in other_than]
+        for prefix, (view, trace) in review.at_rest(due).items():
             if not view.is_a_guess(trace):
                 saved.save(prefix, view.verdict(trace))
 
@@ -234,6 +247,8 @@ class Block:
         self._tracing.remove(prefix)
         self._inquiries += 1
         if isinstance(verdict, Opinion):
+            if further and any(each.end == further for each in inquiry.opinions):
+                self._stops.acquit(verdict.end, further)
             self._conclude(verdict)
             others = inquiry.opinions + self._rejected.pop(prefix, [])
             self._second_looks.take_dissent(others, verdict.end)
@@ -262,6 +277,7 @@ class Block:
                 self._call_witnesses()
             if self._untraced <= self._context.looping:
                 self._on_traced()
+                self._stir()
 
     def _conclude(self, opinion: Opinion) -> None:
         view, trace, end, _ = opinion

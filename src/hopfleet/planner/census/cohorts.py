@@ -75,6 +75,7 @@ class Cohorts:
         self._paces: defaultdict[View, Pace] = defaultdict(lambda: Pace(FIRST_ROOM))
         self._is_dealt = False
         self._window = Turnstile(self._tasks, constants.FIRST_PREFIXES)
+        self._inquiries = Turnstile(self._tasks, constants.WIDEST_WINDOW)
         self._borrowed = 0  # places in the shard's window
         self._left, self._ended = len(prefixes), Future[None]()
 
@@ -84,7 +85,9 @@ class Cohorts:
             is_blind = row == SCOUTS and not self._context.last_end(prefix)
             while is_blind and self._views.are_lost and self._prober.now < latest:
                 await self._prober.sleep(TICK_S)
-            await self._window.enter(1)
+            await self._inquiries.enter(1)  # or they would pile up
+            self._inquiries.leave()
+            await self._window.enter(0)
             if row >= constants.FIRST_PREFIXES:
                 await self._context.bulk.enter(row - len(self._prefixes))  # most left goes first
                 self._borrowed += 1
@@ -92,9 +95,8 @@ class Cohorts:
         if self._left:
             await self._ended
         self._known.clear()  # they lead back here, and a shard collects no cycles
-        await self._ask_spared()
 
-    async def _ask_spared(self) -> None:
+    async def ask_spared(self) -> None:
         """Give second opinions after all, where their sample has spoken against a router."""
         rivals = Rivals(self._context, self._views.of)
         reached = defaultdict[int, list[_Cohort]](list)
@@ -109,13 +111,8 @@ class Cohorts:
                 for each in reached[id(model.record)]
                 for row in np.flatnonzero(self._first == each.number)
             ]
-            address, flows = (
-                model.opinion.address,
-                min(len(controls), constants.RAREST_BRANCH_TRIES),
-            )
-            tests = (
-                rivals.is_level(address, k, controls, flows) for k in model.record.rivals.values()
-            )
+            address, others = model.opinion.address, model.record.rivals.values()
+            tests = (rivals.is_level(address, each, controls) for each in others)
             if model.record.is_refuted or not all(await self._tasks.gather(tests)):
                 rows = np.flatnonzero(self._is_spared & (self._first == cohort.number)).tolist()
                 await self._tasks.each(rows, ask, min(len(rows), constants.WIDEST_WINDOW))
@@ -171,9 +168,12 @@ class Cohorts:
         [model], lengths = first.models, first.lengths[descent.view]
         is_alike = sight and sight.sender in (NONE, model.sight.sender)
         if sight and is_alike and self._is_spared[row] and sight.top < descent.guess[1]:
-            if sight.top and (way_in := self._prober.addresses[sight.router]) not in first.ways_in:
-                first.ways_in.add(way_in)
-                return self._ask_second(row, first, is_spared=False)
+            if sight.top:
+                way_in = self._prober.addresses[sight.router]
+                self._context.stood_in[self._context.router(way_in)] += 1
+                if way_in not in first.ways_in:
+                    first.ways_in.add(way_in)
+                    return self._ask_second(row, first, is_spared=False)
             lengths.add(descent.guess[1])
             return self._end(row, model, 0)
         if sight and sight.top:
@@ -237,14 +237,12 @@ class Cohorts:
 
     def _spares(self, cohort: _Cohort) -> bool:
         """Whether a router stops the first vantage is a question about the router, so a busy one
-        answers for a sample, unless those before it are busier still."""
-        [model], prober = cohort.models, self._prober
+        answers for a sample."""
+        [model], context = cohort.models, self._context
         address = model.opinion.address
-        is_dear = bool(model.opinion.trace.refusal and prober.learned_rate(address))
-        return (
-            model.record.is_undisputed
-            and (is_dear or self._context.spares_second_opinion(address))
-            and all(prober.load_s(each) <= prober.load_s(address) for each in cohort.ways_in)
+        is_dear = bool(model.opinion.trace.refusal and self._prober.learned_rate(address))
+        return model.record.is_undisputed and (
+            is_dear or context.spares_second_opinion(address, cohort.ways_in)
         )
 
     def _ask_second(self, row: int, cohort: _Cohort, *, is_spared: bool) -> None:
@@ -279,9 +277,9 @@ class Cohorts:
         """To an inquiry of its own. Where prefixes are dealt, its vantage may have too many."""
 
         async def inquire() -> None:
-            await self._window.enter(0)
+            await self._inquiries.enter(0)
             await self._block.trace(self._prefixes[row], begun if self._views.hands == 1 else [])
-            self._window.leave()
+            self._inquiries.leave()
             self._count_end()
 
         self._tasks.spawn(inquire())

@@ -72,7 +72,10 @@ class Inquiry:
                     each.trace.refusal for each in self.opinions
                 )
                 ways_in = WaysIn(self._context, self._views, lambda v, n: self._trace(v, None, n))
-                return await ways_in.clearest(verdict, self.opinions)
+                clearest = await ways_in.clearest(verdict, self.opinions)
+                if clearest.trace.turn:
+                    self._context.looped[clearest.address] |= clearest.trace.looped
+                return clearest
         return End(self._failure, None, 0, self._tried[0] if self._tried else 0)
 
     async def _judge(self, first: Opinion, verdict: Opinion | None) -> None:
@@ -83,7 +86,7 @@ class Inquiry:
             is_sound = verdict and is_usual(first, verdict) and first.trace.way_back.is_sure
             if verdict is first or (is_tied and is_sound and not await self._views.is_blind(first)):
                 near = (each for each in self.opinions if each.network == first.network)
-                record.looped.update(*(each.trace.looped for each in near))
+                self._context.looped[first.address].update(*(each.trace.looped for each in near))
             return
         record.counterparts |= {it.address for it in self.opinions[1:] if is_usual(first, it)}
         if not verdict:
@@ -139,6 +142,8 @@ class Inquiry:
         if not jury.is_usual(first, second):
             return await self._argue(first, second)
         if (pair := (first.address, second.address)) not in disputes:
+            if first.trace.turn or second.trace.turn:  # too slow for others to wait for
+                return await self._argue(first, second)
             disputes[pair] = Future()
             verdict = await self._argue(first, second)
             self._context.prober.tasks.resolve(disputes[pair], verdict.address if verdict else None)
@@ -157,20 +162,14 @@ class Inquiry:
     async def _loops_alike(self, first: Opinion) -> bool:
         """Whether a second vantage goes round in a loop that has been read, which takes a probe or
         two. If not, it is heard in full."""
-        views, tried, known = self._views, self._tried, first.trace.looped | first.record.looped
-        wanted = self._precedents.rivals.get(first.address)
-        is_doubtful = first.is_odd or first.address in views.stops or first.record.is_refuted
-        if is_doubtful or self._begun or not (view := views.next(tried, wanted)):
+        views, address = self._views, first.address
+        self._context.looped[address] |= first.trace.looped
+        if first.is_odd or address in views.stops or first.record.is_refuted or self._begun:
             return False
-        trace, other = view.asker.new_trace(self._prefix), self._likely_end(view, first)
-        far = (other.hop if other else max(view.first_hop, first.end.hop)) + constants.LONG_LOOK
-        footprint = [(each, 1 / len(known)) for each in sorted(known)[: constants.MOST_FORESEEN]]
-        with suppress(Unsent, Unheard):
-            for hop in range(far, min(far + 2, constants.LONGEST_PATH)):
-                await view.asker.ask_of(trace, [(hop, footprint)], "round")
-                if trace.routers.get(hop) in known:
-                    return True
-        return False
+        if not (view := views.next(self._tried, self._precedents.rivals.get(address))):
+            return False
+        other = self._likely_end(view, first) or first.end
+        return await view.goes_round(self._prefix, address, max(other.hop, view.first_hop))
 
     async def _argue(self, first: Opinion, second: Opinion | None) -> Opinion | None:
         """Only an opinion that would win needs a long look, or all do if none would."""

@@ -20,7 +20,7 @@ class Pool:
 
     def __init__(self, random: Random, identities: Mapping[Address, Address]) -> None:
         self._random, self._identities = random, identities
-        self._counts: Counter[Address] = Counter()  # of prefixes, by router
+        self.counts: Counter[Address] = Counter()  # of prefixes, by router
         # By address, its part of those and under which router, since identities change.
         self._parts: dict[Address, tuple[int, Address]] = {}
         self._most = 0
@@ -30,8 +30,8 @@ class Pool:
         router = self._identities.get(last_hop, last_hop)
         part, former = self._parts.get(last_hop, (0, router))
         self._parts[last_hop] = part + 1, router
-        self._counts[former] -= part
-        count = self._counts[router] = self._counts[router] + part + 1
+        self.counts[former] -= part
+        count = self.counts[router] = self.counts[router] + part + 1
         self._most = max(self._most, count)
         chance = max(ALL_ASKED / count, LEAST_SHARE)
         is_cool = unless_cool and count <= max(COOL * self._most, LEAST_COOL)

@@ -29,7 +29,6 @@ class Record:
     rivals: dict[Address, End] = field(default_factory=dict)  # other vantages' ends that have won
     is_refuted: bool = False  # another vantage has got further toward one of its prefixes
     counterparts: set[Address] = field(default_factory=set)  # other vantages' ends, no further
-    looped: set[Address] = field(default_factory=set)  # in its prefixes' loops, for any vantage
     refusals: int = 0
     lost_refusals: int = 0  # of those, that a probe had found silent
     has_late_look: bool = False  # a long one, an outage after the end that it was for

@@ -5,6 +5,7 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 from hopfleet.core.addresses import Address
+from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Context, Unheard
 from hopfleet.planner.census.view import View
 from hopfleet.planner.census.waves import doubling
@@ -18,7 +19,7 @@ class Rivals:
         self._level: dict[Address, set[Address]] = {}  # those that have ended one target's paths
 
     async def is_level(
-        self, address: Address, rival: End, reached: Sequence[tuple[int, int]], flows: int
+        self, address: Address, rival: End, reached: Sequence[tuple[int, int]]
     ) -> bool:
         """`reached` has prefixes that answer through that address, each with its `Trace.gap`."""
 
@@ -36,7 +37,7 @@ class Rivals:
                     level = set(both).union(*(self._level.get(each, ()) for each in both))
                     self._level |= dict.fromkeys(level, level)
 
-        for wave in doubling(flows if reached else 0):
+        for wave in doubling(constants.RAREST_BRANCH_TRIES * bool(reached), 2):
             if rival.last_hop not in self._level.get(address, ()):
                 await self._tasks.gather(map(ask, wave))
         return rival.last_hop in self._level.get(address, ())

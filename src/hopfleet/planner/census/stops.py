@@ -27,6 +27,8 @@ from hopfleet.planner.census.views import Views
 from hopfleet.planner.probing import Flow, Unsent
 from hopfleet.topology.ends import End
 
+WITNESSES_AT_ONCE = 16  # at one router; later ones are spared what these have compared
+
 
 class _Way(IntEnum):
     """What a vantage's last hop does on its way to an address. The more, the likelier a stop."""
@@ -126,7 +128,11 @@ class Stops:
             if key not in context.reviewed and not (found := await self._test(case, ends, views)):
                 context.prober.note("searched", [key])
         if case.ends and len(case.witnesses) < case.earned and not (found or case.lacks_witnesses):
-            case.lacks_witnesses = context.await_others(case.ends, case.witnesses | case.vantages)
+            if self._free(case):  # to stand in for one whose agent or prefix has gone
+                case.new, self._due[case] = dict(case.ends), None
+            else:
+                present = case.witnesses | case.vantages
+                case.lacks_witnesses = context.await_others(case.ends, present)
         for prefix in found.keys() & case.ends.keys() if found else ():
             self._stopped[prefix] = *self._stopped.get(prefix, ()), case.ends[prefix]
             case.new.pop(prefix, None)
@@ -135,7 +141,8 @@ class Stops:
 
     async def is_passed(self, ends: Mapping[int, End], witnesses: set[int]) -> bool:
         """Whether one of these gets past the last hop that the ends share."""
-        views = [self._witness(vantage) for vantage in sorted(witnesses)]
+        count = min(len(witnesses), 2 * constants.MOST_OPINIONS)
+        views = list(map(self._witness, self._context.random.sample(sorted(witnesses), count)))
         return any((await self._test(Case(dict(ends)), ends, views)).values())
 
     async def _test(
@@ -157,6 +164,8 @@ class Stops:
             view, prefix = pair
             if beyond or case.ends.get(prefix) is not (end := ends[prefix]):
                 return case.witnesses.discard(view.vantage)
+            if await self._loops_alike(view, prefix, end):
+                return
             if not (other := await self._hear(view, prefix, end)):
                 if view.vantage not in context.prober.alive:
                     case.witnesses.discard(view.vantage)
@@ -170,12 +179,14 @@ class Stops:
                 if is_reached or await self._is_furthest(prefix, end, other):
                     self._set_aside(end, other)
                     found[prefix] = beyond = other.end
+                elif end.last_hop and other.trace.turn:
+                    context.looped[end.last_hop] |= other.trace.looped
 
         # Refusals often have a tight limit of their own.
         silent = sum(ends[prefix].ending <= Ending.REACHED for prefix in allowed)
         count = min(silent, constants.MOST_OPINIONS, constants.FEW_TRIES * len(views))
         asks = list(islice(zip(cycle(views), cycle(allowed)), max(count, len(views))))
-        await context.prober.tasks.each(asks, ask, min(len(asks), constants.WITNESSES_AT_ONCE))
+        await context.prober.tasks.each(asks, ask, min(len(asks), WITNESSES_AT_ONCE))
         if beyond:
             case.witnesses, case.heard = set(), set()
             found |= await self._follow(case, beyond, found.keys())
@@ -187,10 +198,12 @@ class Stops:
         view, found = self._witness(beyond.vantage), dict[int, End]()
 
         async def ask(prefix: int) -> None:
-            other = await self._hear(view, prefix, end := ends[prefix])
+            is_alike, other = await self._loops_alike(view, prefix, end := ends[prefix]), None
+            if not is_alike and (other := await self._hear(view, prefix, end)):
+                is_alike = other.address == end.last_hop and not _is_reached(other, end)
             if case.ends.get(prefix) is not end:
                 return
-            if not other or other.address != end.last_hop or _is_reached(other, end):
+            if not is_alike:
                 found[prefix] = other.end if other else beyond
             elif len(stops := self._stopped.get(prefix, ())) < constants.STOPS_IN_A_ROW:
                 self._stopped[prefix], case.new[prefix], self._due[case] = (*stops, end), end, None
@@ -198,6 +211,16 @@ class Stops:
         ends = {prefix: end for prefix, end in case.ends.items() if prefix not in done}
         await self._context.prober.tasks.each(ends, ask, min(len(ends), constants.WIDEST_WINDOW))
         return found
+
+    async def _loops_alike(self, view: View, prefix: int, end: End) -> bool:
+        if not (end.last_hop and end.ending is Ending.LOOP):
+            return False
+        return await view.goes_round(prefix, end.last_hop, max(end.hop, view.first_hop))
+
+    def acquit(self, end: End, further: End) -> None:
+        """An inquiry has weighed a stop against the end that seemed to lie past it."""
+        if end.last_hop and further.last_hop and (end.last_hop, further.last_hop) in self._beaten:
+            self._beaten ^= {(end.last_hop, further.last_hop), (further.last_hop, end.last_hop)}
 
     def _earn(self, case: Case) -> int:
         """A stop ends every prefix behind it, so the more there are, the more vantages go. One
@@ -228,12 +251,15 @@ class Stops:
         context, known = self._context, self._witnesses
         if (count := self._earn(case) - len(case.witnesses)) <= 0:
             return []
-        free = {*context.vantages.trusted()}.intersection(context.vantages.hearing())
-        free -= case.witnesses | (case.vantages if len(case.vantages) == 1 else set())
-        context.random.shuffle(vantages := sorted(free))
+        context.random.shuffle(vantages := sorted(self._free(case)))
         vantages.sort(key=lambda each: (each not in context.passers, each not in known))
         case.witnesses.update(vantages[:count])
         return [self._witness(vantage) for vantage in vantages[:count]]
+
+    def _free(self, case: Case) -> set[int]:
+        vantages = self._context.vantages
+        free = {*vantages.trusted()}.intersection(vantages.hearing()) - case.witnesses
+        return free - case.vantages if len(case.vantages) == 1 else free
 
     def _witness(self, vantage: int) -> View:
         if vantage not in self._witnesses:
@@ -255,7 +281,7 @@ class Stops:
                 hosts = list(self._context.hidden_hosts.get(stop, {}).items())
                 if not await self._lies_before(prefix, each, other):
                     return False
-                if await self._rivals.is_level(stop, other.end, hosts, constants.MOST_TRIES):
+                if await self._rivals.is_level(stop, other.end, hosts):
                     return False
         return True
 

@@ -8,6 +8,7 @@ on behind silent routers, and for as many probes as the router's record demands.
 import math
 from collections import Counter
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from functools import partial
 from itertools import pairwise
 
@@ -162,6 +163,19 @@ class View:
         answers = await self.asker.ask_of(trace, asks, "repeat")
         return {each.responder for each in answers} <= {router, None}
 
+    async def goes_round(self, prefix: int, last_hop: Address, hop: int) -> bool:
+        """Whether a prefix is in a loop that has been read, at a last hop about so far away."""
+        router, trace = self._context.router, self.asker.new_trace(prefix)
+        known = {router(each): each for each in sorted(self._context.looped.get(last_hop, ()))}
+        likely = [(each, 1 / len(known)) for each in known.values()][: constants.MOST_FORESEEN]
+        far = min(hop + constants.LONG_LOOK, constants.LONGEST_PATH - 2)
+        with suppress(Unsent, Unheard):
+            for at in (far, far + 1) if known else ():
+                await self.asker.ask_of(trace, [(at, likely)], "round")
+                if at in trace.routers and router(trace.routers[at]) in known:
+                    return True
+        return False
+
     async def look_back(self, trace: Trace, hop: int, count: int) -> None:
         hops = range(max(hop - count, 1), hop)
         if unasked := [h for h in hops if h not in trace.routers and h not in trace.misses]:
@@ -202,6 +216,8 @@ class View:
     async def finish(self, trace: Trace) -> None:
         """Probe until the end holds up."""
         seemed = trace.top if trace.is_open() else 0
+        if seemed and trace.period():  # a look back has shown what may be a loop
+            await self._climb(trace)
         while trace.is_open():
             top, record = trace.top, self._record_at_top(trace)
             self._is_fickle |= trace.has_two_lengths
@@ -320,7 +336,9 @@ class View:
     async def _insist(self, trace: Trace, top: int, least: int, look: int) -> None:
         while trace.ends_at(top) and (hops := self._wanted(trace, least, look)):
             self._is_fickle |= trace.has_two_lengths
-            self.is_shunned = self.is_shunned or (self._is_fickle and self._may_yield())
+            # A balancer that shows this late lies on few ways, and all ends would be traced again.
+            is_young = self._lengths.counts.total() <= constants.LARGE_BLOCK
+            self.is_shunned = self.is_shunned or (self._is_fickle and is_young and self._may_yield())
             if self.is_shunned:  # it would take dozens of silences to make an end
                 raise Shunned
             tries = trace.misses.get(hops[0], 0)
