@@ -258,14 +258,15 @@ class Cohorts:
         other = precedents.counterparts.get((address, view.vantage))
         guess = (other.last_hop, cohort.lengths[view].longest or other.hop) if other else (None, 0)
         is_spared = self._is_spared[row] = is_spared and other is not None
-        if (key := (cohort, view, guess, is_spared)) not in self._known:
+        nearest = min(cohort.lengths[view].counts, default=guess[1])
+        if (key := (cohort, view, guess, is_spared and nearest)) not in self._known:
             hop = min(guess[1] + 1 if other else view.first_hop, constants.LONGEST_PATH)
             likely = [(guess[0] or address, 1.0)] if trace.refusal else None
             descent = Descent(view, "second", self._take_second, {hop: likely}, guess, twin=address)
             descent.wait_s = constants.DISCOVERY_S * trace.is_late()
             descent.look = constants.LONG_LOOK if cohort.is_beaten else 1
             if is_spared:
-                descent.spared, descent.comes_down = guess[1], not trace.arrival
+                descent.spared, descent.comes_down = nearest, not trace.arrival
             self._known[key] = descent
         self._descents.start(self._known[key], row, self._prefixes[row])
 

@@ -71,7 +71,7 @@ class Descent:
     comes_down: bool = True
     pace: Pace | None = None
     look: int = 0  # hops past the router
-    spared: int = 0  # a hop that is not asked
+    spared: int = 0  # from this hop to that of the guess, none is asked
     after: Trace | None = None  # like each one's so far, by which the budget knows who may answer
 
     def odds(self, why: int, hop: int) -> Odds:
@@ -229,7 +229,8 @@ class Descents:
         starts = [(each.guess[1] or each.view.first_hop) * each.comes_down for each in descents]
         start, look = np.array(starts)[own], np.array([each.look for each in descents])[own]
         spared = np.array([each.spared for each in descents])[own]
-        top, asked, is_reached = it["top"], it["asked"] | 1 << spared, it["sender"] == TARGET
+        top, is_reached = it["top"], it["sender"] == TARGET
+        asked = it["asked"] | _between(spared, start) * (spared > 0)
         last = np.where(is_reached, it["distance"] - 1, constants.LONGEST_PATH)  # for a router
 
         start = np.where((it["is_exact"] > 0) & (start > 0), last, np.minimum(start, last))

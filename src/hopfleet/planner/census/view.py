@@ -338,7 +338,9 @@ class View:
             self._is_fickle |= trace.has_two_lengths
             # A balancer that shows this late lies on few ways, and all ends would be traced again.
             is_young = self._lengths.counts.total() <= constants.LARGE_BLOCK
-            self.is_shunned = self.is_shunned or (self._is_fickle and is_young and self._may_yield())
+            self.is_shunned = self.is_shunned or (
+                self._is_fickle and is_young and self._may_yield()
+            )
             if self.is_shunned:  # it would take dozens of silences to make an end
                 raise Shunned
             tries = trace.misses.get(hops[0], 0)
