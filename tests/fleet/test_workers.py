@@ -14,6 +14,7 @@ import pytest
 
 from hopfleet.control.tenure import TERM_S
 from hopfleet.coordinator import calls
+from hopfleet.coordinator.processes import kill
 from hopfleet.coordinator.state import KEEPERS, PAIRED_FROM
 from tests.fleet.conftest import Site
 from tests.fleet.flawed import SLOW_START_S
@@ -180,6 +181,22 @@ def test_probing_resumes_after_a_keepers_death_sooner_than_another_could_start(s
         assert TERM_S - 1 < time.monotonic() - died_at < SLOW_START_S
     until_probing(fleet)
     assert not len(site.emulator.counters().overruns)
+
+
+def test_a_shard_that_keeps_being_killed_on_a_worker_goes_elsewhere(site):
+    fleet = Deployment(site, "a", "embedded", every_hours=0, rate=10)
+    fleet.start_worker("x", ROOM, program=STEADY)
+    fleet.until(shards_by_worker)
+    fleet.round("reload")
+    fleet.round("start")
+
+    def has_left(status):
+        if status.workers[0].shards and (pid := fleet.pids("x").get("x.shard-0")):
+            kill(pid)
+        return status.replicas[0].shards
+
+    fleet.until(lambda status: shards_by_worker(status) == {"x": 1})
+    fleet.until(has_left)
 
 
 def test_a_worker_that_cannot_start_says_why(site):

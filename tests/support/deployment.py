@@ -12,7 +12,7 @@ import psutil
 from hopfleet.client import Client
 from hopfleet.net import free_addresses
 
-PORTS = 8  # that a replica needs for three shards
+PORTS = 12  # that a replica needs for five shards and two keepers
 CONFIG = "--config=fleet.toml"
 HOPFLEET = "-m", "hopfleet"
 

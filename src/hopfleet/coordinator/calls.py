@@ -73,6 +73,7 @@ class WorkerReport(msgspec.Struct, kw_only=True):
 class Offer(msgspec.Struct):
     duty: Duty
     vacancy: Vacancy  # `free_at` counts from now
+    is_retry: bool = False  # the role's last holder ran on this same worker
 
 
 class Passed(msgspec.Struct, array_like=True):

@@ -99,7 +99,8 @@ class Crew:
             if name == REPLICAS:
                 break
             # It arrives later than it leaves, so the worker's wait is no shorter than ours.
-            offer = calls.Offer(duty, replace(vacancy, free_at=vacancy.free_at - self._clock()))
+            due = replace(vacancy, free_at=vacancy.free_at - self._clock())
+            offer = calls.Offer(duty, due, is_retry=name == failed)
             with suppress(RpcError):
                 await self._workers[name].client.call(calls.OFFER, offer, ANSWER_S)
                 return True

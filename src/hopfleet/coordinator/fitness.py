@@ -46,6 +46,20 @@ class _Trial(NamedTuple):
     is_full: bool = False
 
 
+class DiskCheck:
+    """One trial at a time, or a disk that hangs would take up every thread."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+        self._trial: asyncio.Task[_Trial] | None = None
+
+    async def check(self) -> _Trial:
+        if self._trial is None or self._trial.done():
+            self._trial = asyncio.create_task(asyncio.to_thread(_try_disk, self._directory))
+        await asyncio.wait([self._trial], timeout=ANSWER_S)
+        return self._trial.result() if self._trial.done() else _Trial(_HANGS)
+
+
 class Fitness:
     def __init__(self, view: View) -> None:
         self.flaw: str | None = None
@@ -53,7 +67,7 @@ class Fitness:
         self._view, self._me = view, view.config.replica(view.replica)
         others = (each for each in view.config.replicas if each != self._me)
         self._peers = {each.name: Client(view.network, each.address) for each in others}
-        self._trial: asyncio.Task[_Trial] | None = None
+        self._disk = DiskCheck(view.config.store_dir(self._me.name))
         self._stalled_s = 0.0  # since the last check
         self._stalls: str | None = None
         self._words: dict[str, bytes] = {}  # each peer's last
@@ -148,12 +162,7 @@ class Fitness:
         return f"most replicas are over {1000 * FAR_S:g} ms away from it"
 
     async def _check_disk(self) -> str | None:
-        """One trial at a time, or a disk that hangs would take up every thread."""
-        if self._trial is None or self._trial.done():
-            directory = self._view.config.store_dir(self._me.name)
-            self._trial = asyncio.create_task(asyncio.to_thread(try_disk, directory))
-        await asyncio.wait([self._trial], timeout=ANSWER_S)
-        flaw, self.has_full_disk = self._trial.result() if self._trial.done() else _Trial(_HANGS)
+        flaw, self.has_full_disk = await self._disk.check()
         return flaw
 
     async def _check_store(self) -> str | None:
@@ -197,7 +206,7 @@ class Lag:
         return max((n for since in self._since.values() for n in since.values()), default=0)
 
 
-def try_disk(directory: Path) -> _Trial:
+def _try_disk(directory: Path) -> _Trial:
     if error := try_writing(directory, durably=True):
         return _Trial(f"its disk takes no writes ({error.strerror})", error.errno in FULL)
     with suppress(OSError):

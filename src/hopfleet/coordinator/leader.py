@@ -18,6 +18,7 @@ from hopfleet.coordinator.catalogue import Catalogue
 from hopfleet.coordinator.processes import Crashed, Died, ForkServer
 from hopfleet.coordinator.recovery import fence_loaders, reminded, squared
 from hopfleet.coordinator.state import (
+    STATE_KEY,
     Phase,
     State,
     as_record,
@@ -404,7 +405,8 @@ class Leader:
         async def write(state: State) -> State | None:
             record, era = await read_record(self._view.control)
             wanted = as_record(state := replace(state, era=era))
-            return state if wanted == record or await self._tenure.swap(record, wanted) else None
+            expect = {STATE_KEY: record[STATE_KEY]}  # the tallies would not fit in a swap twice
+            return state if wanted == record or await self._tenure.swap(expect, wanted) else None
 
         async with self._changing:
             writing = partial(write, change(self._state))

@@ -6,7 +6,6 @@ import logging
 import math
 from collections.abc import Callable
 from contextlib import closing, suppress
-from functools import partial
 from typing import NamedTuple, NoReturn
 
 from msgspec.structs import replace
@@ -16,7 +15,7 @@ from hopfleet.coordinator import calls
 from hopfleet.coordinator.admission import bar_revoked
 from hopfleet.coordinator.config import Config, Worker
 from hopfleet.coordinator.crew import ANSWER_S, CALL_S, SILENT_S
-from hopfleet.coordinator.fitness import CHECK_S, FAR_S, PATIENCE, try_disk
+from hopfleet.coordinator.fitness import CHECK_S, FAR_S, DiskCheck
 from hopfleet.coordinator.machines import Speedometer, this_machine
 from hopfleet.coordinator.processes import ForkServer
 from hopfleet.coordinator.replica import Note
@@ -30,6 +29,8 @@ from hopfleet.store.transfer import together
 
 GLANCE_S = 0.1
 SWEEP_S = 60.0
+RELAPSE_S = 600.0
+PATIENCE = 5  # checks in a row, before it gives up its roles
 
 log = logging.getLogger(__name__)
 
@@ -37,6 +38,7 @@ log = logging.getLogger(__name__)
 class _Started(NamedTuple):
     duty: Duty
     vacancy: Vacancy
+    is_retry: bool
     at: float
     task: asyncio.Task[None]
 
@@ -125,6 +127,8 @@ class _Outpost:
             if last.task.done() or now > last.at + 2 * TERM_S:
                 raise Refused(f"{self._me.name} has failed to take that role")
             return
+        if last and last.is_retry and offer.is_retry and now < last.at + RELAPSE_S:
+            raise Refused(f"that role keeps ending on {self._me.name}")  # as for lack of memory
 
         async def succeed() -> None:
             if last:  # it may be frozen
@@ -132,14 +136,15 @@ class _Outpost:
                 await asyncio.wait([last.task])
             await start_role(self._children, self._config, self._me.name, duty, vacancy)
 
-        self._roles[vacancy.role] = _Started(duty, vacancy, now, asyncio.create_task(succeed()))
+        task = asyncio.create_task(succeed())
+        self._roles[vacancy.role] = _Started(duty, vacancy, offer.is_retry, now, task)
 
     async def _keep_checking(self) -> NoReturn:
         """A tenure needs only one replica, so a role could be held here without being served."""
-        failed = 0
+        failed, disk = 0, DiskCheck(self._config.store_dir(self._me.name))
         while True:
             await asyncio.sleep(CHECK_S)
-            flaw = self._check_replicas() or await self._check_disk()
+            flaw = self._check_replicas() or (await disk.check()).flaw
             is_alone = not self._reached_by
             failed = failed + 1 if flaw or is_alone else 0
             self._trouble = flaw if failed >= PATIENCE else None
@@ -158,10 +163,6 @@ class _Outpost:
         if sum((each.round_trip_s or 0.0) <= FAR_S for each in self._replicas) < majority:
             return f"most replicas are over {1000 * FAR_S:g} ms away from it"
         return None
-
-    async def _check_disk(self) -> str | None:
-        trial = partial(try_disk, self._config.store_dir(self._me.name))
-        return (await asyncio.to_thread(trial)).flaw
 
     async def _keep_sweeping(self) -> NoReturn:
         with closing(self._config.store(self._me.name)) as cache:

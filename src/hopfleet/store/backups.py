@@ -21,7 +21,7 @@ from hopfleet.store import segments
 from hopfleet.store.disk import SEGMENTS, STATE, Disk, read_marks
 from hopfleet.store.errors import PASSING, raise_if_unwritable
 from hopfleet.store.logs import History
-from hopfleet.store.marks import JOB, MAP, Bundle, Marks, Segment
+from hopfleet.store.marks import EVENTS, JOB, MAP, Bundle, Marks, Segment
 from hopfleet.store.quorum import Replicas, merged
 from hopfleet.store.server import take_published
 from hopfleet.store.shelf import Shelf
@@ -89,17 +89,19 @@ def _lacking(
     directory: Path, marks: Marks, bundles: set[Bundle], found: dict[Segment, segments.Offsets]
 ) -> Iterator[str]:
     yield from (f"map {n}" for n, digest in marks.maps.items() if (MAP, n, digest) not in bundles)
+    if marks.first_events and all(each.log != (EVENTS, marks.first_events) for each in found):
+        yield f"{EVENTS} {marks.first_events}"
     for last in {each.log: each for each in sorted(found) if marks.keeps(each.log)}.values():
         path, offsets = directory / SEGMENTS / last.name, found[last]
-        what = f"records of {last.log.kind} {last.log.number}"
         if 0 not in offsets:
-            yield what
+            yield f"record 0 of {last.name}"
             continue
         first, final = segments.read(path, [(n, offsets[n]) for n in (0, max(offsets))])
         history = [*msgspec.msgpack.decode(first, type=History), (last.term, max(offsets) + 1)]
         for term, count in history:
-            if not found.get(Segment(last.log, term), {}).keys() >= set(range(count)):
-                yield what
+            segment = Segment(last.log, term)
+            if missing := set(range(count)) - found.get(segment, {}).keys():
+                yield f"record {min(missing)} of {segment.name}"
         if last.log.kind == JOB and max(offsets) and Bundle.parse(final.decode()) not in bundles:
             yield f"job {last.log.number}"
 
