@@ -17,6 +17,7 @@ from hopfleet.planner.tree import Place, Tree
 # Vantages that meet any router, and one with faces however few prefixes lie behind it.
 FIRST_VIEWERS, FEWEST_VIEWERS = 12, 24
 WAVES = 2, 12, 36  # of flows, since a balancer may lead them past the router
+SAME_VIEWER = 6  # flows, which seldom all take one of two links
 _VIEWED, _PAIRED = 1 << 32, 1 << 33  # in the keys of searches
 
 
@@ -26,7 +27,6 @@ async def ask_for_faces(tracer: Tracer, tree: Tree, prefixes: int) -> None:
         _view(tracer, tree, link, FIRST_VIEWERS - met.bit_count())
         for link, met, passing in _ways_in(tree)
         if met.bit_count() < FIRST_VIEWERS and passing & ~met
-        if not (tracer.last_graph and tracer.last_graph.is_faceless(link.far))
     )
     ways = [way for way in _ways_in(tree) if len(way[0].far.node.interfaces) > 1]
     faced = {k.far.node for k, *_ in ways if len(k.arc.interfaces) > 1 or k.far.node.is_shared}
@@ -67,11 +67,20 @@ async def _view(tracer: Tracer, tree: Tree, link: Link, most: int) -> None:
     """No link leads on from a last hop's faces. So in a small fleet only many flows from each
     vantage tell them from the branches of a balancer."""
     tree.refresh()
+    is_faceless = tracer.last_graph and tracer.last_graph.is_faceless(link.far)
+    if is_faceless and (
+        len(link.arc.interfaces) == 1 or not tracer.claim(link.far.node.key, _VIEWED)
+    ):
+        return
     node, places = link.far.node, tree.places(link.near.node)
     insists = len(tracer.graph.vantages) <= FEWEST_VIEWERS <= most and tree.ends_at(node)
     if not (met := _viewers(node)) or tracer.is_hot(link.far):
         return
     tracer.random.shuffle(places)
+    if is_faceless:  # a vantage that sees two addresses shows that they are still parallel links
+        await _send(tracer, tree, link, places[:1] * SAME_VIEWER)
+        if not (met := _viewers(link.far.node)):
+            return
     unmet = (place for place in places if insists or not met >> place[0] & 1)
     unasked = (place for place in unmet if tracer.claim(node.key, place[0], _VIEWED))
     chosen = [*islice(unasked, most)] * (WAVES[1] if insists else 1)

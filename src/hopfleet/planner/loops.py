@@ -11,7 +11,7 @@ from itertools import cycle, islice
 
 from hopfleet.planner import constants
 from hopfleet.planner.effort import Aim, stopping_point
-from hopfleet.planner.graph import Interface
+from hopfleet.planner.graph import Arc, Interface
 from hopfleet.planner.probing import Flow, Unsent
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Tree
@@ -22,15 +22,28 @@ CARE = 3  # times the MDA's flows where routers have room, as vantages' ways are
 async def turn_back(tracer: Tracer, tree: Tree, prefix: int) -> None:
     """`prefix` is a member of the tree, and loops."""
     loop = _Loop(tracer, tree, prefix)
+    if _is_known(tracer, _ways_in(tree)) and not await loop.glance():
+        return
     await loop.search()
-    tree.refresh()
-    arcs = [arc for node, arcs in tree.next.items() if node.before for arc in arcs]
-    ways_in = [arc for arc in arcs if tree.ends_at(arc.far) and not arc.between]
     await tracer.tasks.gather(
         loop.search_along(arc.links[0].near, {*arc.interfaces}, key)  # an arc lasts until a wait
-        for arc in ways_in
+        for arc in _ways_in(tree)
         if (key := tracer.claim(arc.far.key, arc.near.key, len(arc.interfaces)))
     )
+
+
+def _ways_in(tree: Tree) -> list[Arc]:
+    tree.refresh()
+    arcs = [arc for node, arcs in tree.next.items() if node.before for arc in arcs]
+    return [arc for arc in arcs if tree.ends_at(arc.far) and not arc.between]
+
+
+def _is_known(tracer: Tracer, ways_in: list[Arc]) -> bool:
+    """Whether the last round searched them, and this one has proved a way back from each."""
+    last, onward = tracer.last_graph, tracer.proving.links.fars
+    if not (last and ways_in and all(map(last.has_searched, ways_in))):
+        return False
+    return all(onward.get(far.address) for arc in ways_in for far in arc.interfaces)
 
 
 class _Loop:
@@ -40,12 +53,17 @@ class _Loop:
         self._hops: dict[int, int] = {}  # at which each vantage meets a way back
         self._ways_back = Counter[Interface]()  # and the flows that took each
         self._has_found = False
+        vantages = [vantage for [(vantage, _)] in (tree.base or tree).doors.values()]
+        self._turns = cycle(tracer.random.sample(vantages, len(vantages)))
+
+    async def glance(self) -> bool:
+        """Whether a few flows show a new link."""
+        await self._tracer.tasks.gather(map(self._send, islice(self._turns, constants.TRIES)))
+        return self._has_found
 
     async def search(self) -> None:
         """From all vantages in turn, since the tree may lack a way in."""
         tracer, tree, aim = self._tracer, self._tree, Aim()
-        vantages = [vantage for [(vantage, _)] in (tree.base or tree).doors.values()]
-        turns = cycle(tracer.random.sample(vantages, len(vantages)))
         for _ in range(constants.MOST_WAVES):
             routers = filter(None, (tree.goal, *self._beside))
             has_room = all(tracer.allows(tree, "loop", each) for each in routers)
@@ -54,7 +72,7 @@ class _Loop:
             due = CARE * due if has_room else due if self._has_found else constants.AIMED_TRIES
             if not (wave := aim.wave(min(due - aim.sent, constants.TRIES * (1 + aim.hits)))):
                 return
-            await tracer.tasks.gather(map(self._send, islice(turns, wave)))
+            await tracer.tasks.gather(map(self._send, islice(self._turns, wave)))
             aim.hits = self._ways_back.total()
             if not aim.hits:
                 return

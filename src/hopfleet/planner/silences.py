@@ -4,6 +4,8 @@ The map's rule for that is in `maps/inference/_results.h`.
 """
 
 from collections.abc import Iterable
+from typing import TypeAlias
+from weakref import ref
 
 from hopfleet.planner import constants
 from hopfleet.planner.graph import Arc
@@ -11,34 +13,60 @@ from hopfleet.planner.probing import Footprint
 from hopfleet.planner.reading import Reading
 from hopfleet.planner.tree import Tree
 
+FURTHER = 3  # routers past a silence, among which one is likely to be cool
+
+_Probe: TypeAlias = tuple[int, Footprint]
+
 
 def placing_probe(
     tree: Tree, reading: Reading, hop: int, steps: Iterable[Arc | int]
-) -> tuple[int, Footprint] | None:
+) -> _Probe | None:
     """`steps` lead on from a reply at `hop`. A number is the length of one that the flow met."""
-    is_sure = True
-    for step in steps:
-        hop += step if isinstance(step, int) else step.length
+    way = [(hop := hop + (k if isinstance(k, int) else k.length), k) for k in steps]
+    is_sure, inferred = True, 0
+    for number, (hop, step) in enumerate(way):
         if isinstance(step, Arc):
-            is_sure &= tree.has(step) and tree.is_measured(step)
+            if not (tree.has(step) and tree.is_measured(step)):
+                is_sure, inferred = False, number
             if not is_sure and _is_shown(tree, step):
-                if probe := _test(reading, step, hop):
+                probe = _measure(tree, reading, step, hop)
+                if probe := probe or _test(
+                    reading, step, hop, way[inferred : number + 1 + FURTHER]
+                ):
                     return probe
                 is_sure = True
         is_sure |= hop in reading.replies
     return None
 
 
-def _test(reading: Reading, arc: Arc, hop: int) -> tuple[int, Footprint] | None:
-    """Of a silent arc that leads to `hop`."""
+def _measure(tree: Tree, reading: Reading, arc: Arc, hop: int) -> _Probe | None:
+    """Once two vantages have asked about a silent arc, the next asks each of its hops. That
+    spares the later ones."""
+    if not tree.has(arc) or tree.is_measured(arc) or tree.passing(arc.near, {}).bit_count() < 2:
+        return None
+    if tree.measurers.setdefault(arc, ref(reading))() is not reading:
+        return None
+    likely = [arc.links[0].near.address, *[None] * len(arc.between), arc.links[0].far.address]
+    for at, address in enumerate(likely, hop - arc.length):
+        if 0 < at < reading.beyond and at not in reading.replies and at not in reading.nameless:
+            return at, [(address, constants.PASSING)]
+    return None
+
+
+def _test(reading: Reading, arc: Arc, hop: int, way: list[tuple[int, Arc | int]]) -> _Probe | None:
+    """Of a silent arc that leads to `hop`. `way` has it, and begins with the last inferred step."""
     asked, last = reading.replies.keys() | reading.nameless.keys(), max(reading.replies, default=0)
     if hop <= last:  # a silence spends no router's budget
         silent = hop - len(arc.between) + arc.between.index(None)
         is_placed = silent in asked or _has_crossed(reading, arc, hop)
         return None if is_placed else (silent, [(None, 0.9)])
-    # Past the last reply, a silence may be the end of the path.
+    # Past the last reply, a silence may be the end of the path. A reply from further on than its
+    # own far end takes a second probe, at the silent hop.
     if hop not in asked and hop < reading.beyond:
-        return hop, [(arc.links[0].far.address, constants.PASSING)]
+        arcs = {at: k for at, k in way if isinstance(k, Arc) and k.far.before}
+        hops = (at for at in arcs if at not in asked and at < reading.beyond)
+        at = min(hops, key=lambda at: round(arcs[at].far.price) + constants.DEAR * (at > hop))
+        return at, [(arcs[at].links[0].far.address, constants.PASSING)]
     free = (each for each in range(last + 1, min(hop, reading.beyond)) if each not in asked)
     return next(((each, []) for each in free), None)
 

@@ -1,7 +1,7 @@
 """The global stop set of one routing class: each router's next hops toward its prefixes."""
 
 from collections import Counter, defaultdict
-from collections.abc import Container, Iterator
+from collections.abc import Callable, Container, Iterator
 from dataclasses import dataclass, field
 from enum import IntEnum
 from random import Random
@@ -92,6 +92,7 @@ class Tree:
         self.answered: set[Interface] = set()
         self.precedents = b""  # the earlier trees that are most like it; see precedents.py
         self.last: LastTree | None = None  # the last map's
+        self.measurers: dict[Arc, Callable[[], object]] = {}  # the walk that tries a silent one
         self.revisions = 0  # of its spines
         self.mendings = 0  # walks that have gone on along its doubted steps
         self._graph = graph
