@@ -47,12 +47,14 @@ async def find_branches(tracer: Tracer, tree: Tree, at: Interface) -> None:
 
 
 async def _try(tracer: Tracer, tree: Tree, flow: Flow, at: Interface, hop: int) -> None:
+    tree.refresh()
     wanted = lacking(tree, at.node)
     with suppress(Unsent):
         for gap in range(1 + max([arc.gap for arc in wanted], default=-1)):
             footprint = _footprint(tree, at.node, wanted, gap)
-            if reply := await tracer.ask(flow, hop + gap + 1, footprint, STEP):
-                tree.refresh()
+            reply = await tracer.ask(flow, hop + gap + 1, footprint, STEP)
+            tree.refresh()
+            if reply:
                 if any(k.gap == gap and reply.address in k.fars for k in lacking(tree, at.node)):
                     await _enter(tracer, tree, flow, at, hop, reply, gap)
                 elif not (gap or reply.before):
