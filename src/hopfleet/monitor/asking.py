@@ -17,6 +17,7 @@ from hopfleet.topology import ends
 from hopfleet.topology.trace import LONGEST_PATH, distance
 
 PATIENT_S = 2.0  # that a repeated silence waits, for a slow router and for its bucket to refill
+REPEAT_S = 0.25
 HOPS_AT_ONCE = 4
 LOOK = 4  # silent hops that end a trace, once it is as long as the map's
 AWAY_S = 5.0  # for which a vantage is passed over, once it could not send
@@ -87,11 +88,13 @@ class Asker:
         return await self._prober.tasks.gather(self.result(*each) for each in asked)
 
     async def repeat(self, spot: Spot, guess: Address, times: int) -> Counter[Address]:
-        """Who answers, and how often."""
-        results = await self.results([(spot, guess)] * times)
-        if None in results:
-            raise Unsent
-        return Counter(each.responder for each in results if each and each.responder)
+        """Who answers, and how often. They go slowly, as a router may be tighter than is known."""
+        answers = []
+        for _ in range(times):
+            pause = self._prober.sleep(REPEAT_S)
+            answers.append(await self.ask(spot, guess))
+            await pause
+        return Counter(filter(None, answers))
 
     async def trace(self, spot: Spot) -> Course:
         """A tight router would hold it up, and is asked only beside the spot or at the end."""

@@ -6,14 +6,14 @@ from typing import NamedTuple, TypeAlias
 
 import numpy as np
 
-from hopfleet.core.addresses import Address, parse, text
+from hopfleet.core.addresses import BLOCK_BYTES, Address, parse, text
 from hopfleet.core.events import Witness
 from hopfleet.core.findings import NO_PREFIX, LimitKind
 from hopfleet.core.job import Job, Prefix
 from hopfleet.core.prefix_table import keys_of
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, components, inverse, octets, packed
+from hopfleet.maps.arrays import NONE, Array, components, inverse, octets, packed, strings
 from hopfleet.maps.inference.listed import listed
 from hopfleet.maps.limits import read_limits
 from hopfleet.maps.paths import infer, replies_of
@@ -66,12 +66,23 @@ class Baseline:
         self.wavers = np.bincount(index.links.far[is_mixed], minlength=len(self.router)) > 0
         self.rate = self._rates()
         self.is_tight = self.rate < job.settings.budget.rate
-        # By prefix: its routing class, and its AS or else the class that its own was grafted on.
+        # By prefix: its routing class, and its AS or else, below 0, what stands for one.
         self.routing_class, loose = (tree := table.tree.copy()), np.flatnonzero(table.tree == NONE)
         _, firsts, alike = np.unique(table.asn[loose], return_index=True, return_inverse=True)
         tree[loose] = loose[firsts[alike]]
-        base = np.where(table.base[tree] == NONE, tree, table.base[tree])
-        self.origin = np.where(table.asn > 0, table.asn.astype(np.int64), -1 - base)
+        self.origin = np.where(table.asn > 0, table.asn.astype(np.int64), -1 - self._networks())
+
+    def _networks(self) -> Array:
+        """By prefix: the first that its tree, its base or its last hop's block ties it to."""
+        table, addresses, tree = self.index.prefixes, self.index.addresses, self.routing_class
+        blocks = strings(octets(addresses.address)[:, :BLOCK_BYTES])
+        block = blocks.searchsorted(blocks)
+        is_telling = 2 * np.bincount(block, addresses.seen)[block] < addresses.seen.sum()
+        ended = np.flatnonzero((table.last_hop != NONE) & (table.asn == 0))
+        owners = np.where(is_telling, block, self.identity)[table.last_hop[ended]]
+        ends = np.arange(len(tree))
+        ends[ended] = ended[inverse(owners, len(block))[owners]]
+        return _grouped(tree, np.where(table.base == NONE, tree, table.base), ends)
 
     def _rates(self) -> Array:
         """By address: its router's, as listed or learned."""

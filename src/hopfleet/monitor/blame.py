@@ -5,17 +5,21 @@ from collections.abc import Awaitable, Callable, Iterable
 from hopfleet.maps.arrays import NONE
 from hopfleet.monitor import locating
 from hopfleet.monitor.asking import Asker
+from hopfleet.monitor.baseline import Spot
 from hopfleet.monitor.crossings import Crossings
 from hopfleet.monitor.failures import Failures
 from hopfleet.monitor.locating import CONVERGENCE_S, Loss
 from hopfleet.planner.probing import Prober
 
-FLOWS_PER_BRANCH, MOST_FLOWS = 8, 128  # new ones that look for a wire before it is named
+# New flows that look for a wire before it is named.
+LEAST_FLOWS, FLOWS_PER_BRANCH, MOST_FLOWS = 24, 8, 128
+NARROW_S = 25.0  # that a wire toward one origin waits for a busier link to explain it
 OTHER_WAYS = 6  # traces that show whether an origin can still be reached
 
 
 class Blame:
-    """`sweep` is `Links.sweep`. `acquit` is called with a loss that proves to be none."""
+    """`sweep` is `Links.sweep`. `acquit` is called with a loss that is not borne out, and
+    any flows that cross its wire."""
 
     def __init__(
         self,
@@ -24,7 +28,7 @@ class Blame:
         crossings: Crossings,
         failures: Failures,
         sweep: Callable[[Iterable[int], float], Awaitable[list[Loss]]],
-        acquit: Callable[[Loss], None],
+        acquit: Callable[[Loss, list[Spot]], None],
     ) -> None:
         self._prober, self._asker, self._crossings = prober, asker, crossings
         self._failures, self._sweep, self._acquit = failures, sweep, acquit
@@ -62,8 +66,11 @@ class Blame:
     async def _judge(self, loss: Loss) -> None:
         if not await self._looks_like_a_failure(loss):
             return
-        if not await self._is_still_lost(loss):
-            self._acquit(loss)
+        branches = max([*path.values()].count(path.get(loss.far, 0)) for path in loss.paths)
+        flows = max(min(FLOWS_PER_BRANCH * (branches or MOST_FLOWS), MOST_FLOWS), LEAST_FLOWS)
+        crossing = await self._crossings.of_new_flows(loss.wire, loss.pairs, flows)
+        if crossing or not await self._is_still_lost(loss):
+            self._acquit(loss, crossing)
         elif not self._failures.absorb(loss):
             self._failures.announce(loss)
 
@@ -78,6 +85,7 @@ class Blame:
             await self._prober.until(loss.first_seen + CONVERGENCE_S)
             loss.courses = await asker.traces(each.spot for each in loss.courses) or loss.courses
         if not loss.is_cut:
+            await self._prober.until(loss.first_seen + NARROW_S * (not is_transit))
             return loss.is_bypassed or (is_transit and not loss.may_be_crossed)
         if not loss.is_the_end:
             return is_transit and min(origins) > 0  # without ASes, they may all be one
@@ -87,11 +95,8 @@ class Blame:
     async def _is_still_lost(self, loss: Loss) -> bool:
         """A silence counts only between two signs that its vantage hears."""
         asker, crossings = self._asker, self._crossings
-        branches = max([*path.values()].count(path.get(loss.far, 0)) for path in loss.paths)
-        flows = max(min(FLOWS_PER_BRANCH * (branches or MOST_FLOWS), MOST_FLOWS), len(loss.pairs))
         return bool(
-            not await crossings.of_new_flows(loss.wire, loss.pairs, flows)
-            and await asker.without_outages(loss.courses)
+            await asker.without_outages(loss.courses)
             and not await crossings.among(loss.wire, asker.present(loss.spots), tries=2)
             and asker.present(loss.spots)
             and await asker.without_outages(loss.courses)

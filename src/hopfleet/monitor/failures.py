@@ -1,6 +1,6 @@
 """Links that are down: their events, what they explain, and the damping of flaps."""
 
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 from itertools import chain, groupby
 from operator import attrgetter
@@ -81,15 +81,12 @@ class Failures:
         routers = self._routers(path)
         return next((each for each in known if self._lies_among(each, routers)), None)
 
-    def is_beside(self, courses: Sequence[Course], last_normal: float) -> bool:
-        """Whether all pass an end of one failed link, and have left no wire that outlasted it.
-        Their paths may lack the branch that crossed it."""
-        wires, identity = self._wires, self._wires.baseline.identity
-        shared = set.intersection(*(wires.baseline.identities(it.hops.values()) for it in courses))
-        failed = [
-            wire for it in self._open.values() if last_normal <= it.settled_at for wire in it.wires
-        ]
-        return not shared.isdisjoint(identity[wires.near[failed]].tolist())
+    def is_beside(self, course: Course) -> bool:
+        """Whether it passes a router at which a failed link begins."""
+        wires, failed = self._wires, [wire for each in self._open.values() for wire in each.wires]
+        return not wires.baseline.identities(course.hops.values()).isdisjoint(
+            self._routers(wires.near[failed].tolist())
+        )
 
     def takes_new_link(self, course: Course) -> bool:
         """One that an event has named, in either direction."""
@@ -104,7 +101,11 @@ class Failures:
                 failure.wires.add(loss.wire)
                 failure.losses.append(loss)
                 return True
-        paths = list(map(self._routers, loss.paths))
+        passed = {each.spot: {*each.ids.values()} - {NONE} for each in loss.courses}
+        paths = [
+            self._routers({*path, *passed.get(spot, ())})
+            for spot, path in zip(loss.spots, loss.paths, strict=True)
+        ]
         for failure in self._open.values():
             listing = sum(self._lies_among(failure, routers) for routers in paths)
             is_timely = loss.last_normal <= failure.settled_at

@@ -1,7 +1,7 @@
 """A sentinel on every wire, and what follows when its answer changes."""
 
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from itertools import cycle
 
 import numpy as np
@@ -166,15 +166,16 @@ class Links:
             if not self._stands(loss):
                 return
             crosses = await self._crossings.among(loss.wire, self._asker.present([spot]))
-            if crosses and self._stands(loss):
-                self._move(loss.wire, spot, self._prober.now)
-                self._revive(loss)
+            if crosses:
+                self._revive(loss, crosses)
 
     def _stands(self, loss: Loss) -> bool:
         return self._lost.get(loss.wire) is loss
 
-    def _revive(self, loss: Loss) -> None:
+    def _revive(self, loss: Loss, crossing: Sequence[Spot] = ()) -> None:
         if self._stands(loss):
+            if crossing:
+                self._move(loss.wire, crossing[0], self._prober.now)
             del self._lost[loss.wire]
             self.sentinels.begin(np.array(self._rows(loss.wire)))
 

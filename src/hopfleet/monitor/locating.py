@@ -57,11 +57,12 @@ class Loss:
     @property
     def is_bypassed(self) -> bool:
         """A flow still passes its near router, and is back on its path two hops later."""
-        rejoins = [self.far, *self.wires.after(self.far)]
+        router, rejoins = self.wires.baseline.router, [self.far, *self.wires.after(self.far)]
         return any(
             0 < back - start <= 2 + self.gap
             for each in self.courses
             for start in each.meets(self.near)
+            if router[each.ids[start]] == router[self.near]
             for end in rejoins
             if end in each.listed or end == self.far
             for back in each.meets(end)

@@ -97,7 +97,10 @@ class Reroutes:
         is_confirmed = others or is_watched or await self._ends_elsewhere(first)
         if not is_confirmed or self._is_diverted(spot, times.first_seen):
             return
-        if self._failures.is_beside([first, *others], times.last_normal):
+        # The map may lack the branch by which one vantage crossed a failed link.
+        if all(it.spot.vantage == spot.vantage for it in others) and self._failures.is_beside(
+            first
+        ):
             return
         answers = {spot: first.before[hop]} | {each: drawn[each] for each in changed}
         shared = [
