@@ -39,7 +39,7 @@ from hopfleet.fleet.services import agent_service
 from hopfleet.fleet.supervisor import Supervisor
 from hopfleet.inputs import read_vantages
 from hopfleet.lab.audit import audit
-from hopfleet.lab.emulator import SIZES, Network, evolve
+from hopfleet.lab.emulator import SIZES, Counters, Network, evolve
 from hopfleet.lab.emulator.control import Hosts, serve
 from hopfleet.lab.emulator.host import Host
 from hopfleet.lab.emulator.profiles import Profile
@@ -132,6 +132,7 @@ class Machine:
         self.client = Client(kit.apis(), self.config.credentials)
         self.emulator, self.emulators = Hosts(kit.gateways()), list[int]()
         self.peaks: dict[tuple[str, str, int], tuple[int, float]] = {}  # bytes, and CPU seconds
+        self.unaudited: list[tuple[int, float, list[RouterLoad]]] = []
         if not is_loopback(self.host):
             os.environ[LISTEN_VARIABLE] = EVERYWHERE
 
@@ -152,6 +153,11 @@ class Machine:
                 # The pause says that the routers' counters have been read.
                 self.until(lambda s, n=number: (s.version or 0) >= n and (s.paused or s.round))
                 self.report(number)
+        judges = [_forks.Process(target=self.judge, args=each) for each in self.unaudited]
+        for judge in judges:
+            judge.start()
+        for judge in judges:
+            judge.join()
         print("done", flush=True)
         signal.pause()
 
@@ -210,12 +216,19 @@ class Machine:
         round_s, counters = time.monotonic() - began, self.emulator.counters()
         operator.ask(calls.COMMAND, calls.Command.PAUSE)
         counters.save(self.data / f"counters-{number}.npz")
+        self.map(number)
+        self.unaudited.append((number, round_s, [*loads.values()]))
+
+    def judge(self, number: int, round_s: float, loads: list[RouterLoad]) -> None:
+        """It takes minutes at full size, so the rounds do not wait for it."""
         previous = self.map(number - 1) if number > 1 else None
+        before = Network.load(self.unpack(f"network-{number - 1}")) if previous else None
         network = Network.load(self.unpack(f"network-{number}"))
-        figures = {"round_s": round_s, "loads": [*loads.values()]}
+        counters = Counters.load(self.data / f"counters-{number}.npz")
+        figures = {"before": before, "round_s": round_s, "loads": loads}
         score = audit(network, self.map(number), counters, previous, **figures)
-        print(score.render(5))
-        print(f"round {number}: {round_s:.0f} s; failed: {', '.join(score.failures()) or 'none'}")
+        failed = ", ".join(score.failures()) or "none"
+        print(f"{score.render(5)}\nround {number}: {round_s:.0f} s; failed: {failed}", flush=True)
 
     def is_ready(self, status: FleetStatus) -> bool:
         """Emulators that have counted anything are still the last round's."""
