@@ -30,7 +30,7 @@ class Asker:
 
     def __init__(self, prober: Prober, wires: Wires) -> None:
         self._prober, self._wires, self._baseline = prober, wires, wires.baseline
-        self._answers: dict[Spot, Address] = {}  # the latest
+        self.answers: dict[Spot, Address] = {}  # the latest
         self._away_until: dict[int, float] = {}
         self.sightings: dict[Address, Spot] = {}  # the same, the other way round
 
@@ -62,17 +62,17 @@ class Asker:
         self, spot: Spot, guess: Address | None, wait_s: float = 0.0, flow: Flow | None = None
     ) -> Result | None:
         """None if it was not sent."""
-        footprint = [(each, 0.5) for each in (self._answers.get(spot), guess) if each]
+        footprint = [(each, 0.5) for each in (self.answers.get(spot), guess) if each]
         if len(footprint) == 2 and footprint[0] == footprint[1]:
             footprint = [(footprint[0][0], 1.0)]
         flow = flow or self._baseline.flows.of_key(*spot[:3])
         result = await self._prober.probe(flow, spot.hop, footprint, ("follow_up",), wait_s)
         if result is None and flow.target not in self._prober.blocklist:
             self._away_until[flow.vantage] = self._prober.now + AWAY_S
-        if len(self._answers) > MOST_REMEMBERED:
-            self._answers, self.sightings = {}, {}
+        if len(self.answers) > MOST_REMEMBERED:
+            self.answers, self.sightings = {}, {}
         if result and result.responder and result.responder != result.target:
-            self._answers[spot], self.sightings[result.responder] = result.responder, spot
+            self.answers[spot], self.sightings[result.responder] = result.responder, spot
         return result
 
     async def ask(self, spot: Spot, guess: Address | None, tries: int = 1) -> Address | None:

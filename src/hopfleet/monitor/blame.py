@@ -11,8 +11,6 @@ from hopfleet.monitor.failures import Failures
 from hopfleet.monitor.locating import CONVERGENCE_S, Loss
 from hopfleet.planner.probing import Prober
 
-# New flows that look for a wire before it is named.
-LEAST_FLOWS, FLOWS_PER_BRANCH, MOST_FLOWS = 24, 8, 128
 NARROW_S = 25.0  # that a wire toward one origin waits for a busier link to explain it
 OTHER_WAYS = 6  # traces that show whether an origin can still be reached
 
@@ -42,14 +40,15 @@ class Blame:
         if not loss.is_the_end:
             others = await self._sweep(locating.on_most(loss.ways), loss.first_seen)
             rivals += [it for it in others if it is not loss and loss.last_normal <= it.settled_at]
-        if len(rivals := locating.contenders(rivals)) > 1:
-            await self._prober.tasks.gather(map(self._try_directly, rivals))
-        if failures.absorb(loss):
-            return True
-        cause = locating.likeliest(rivals)
-        cause.verdict = cause.verdict or self._prober.tasks.spawn(self._judge(cause))
-        await cause.verdict
-        return failures.absorb(loss)
+        while loss in rivals and not failures.absorb(loss):
+            if len(contenders := locating.contenders(rivals)) > 1:
+                await self._prober.tasks.gather(map(self._try_directly, contenders))
+            cause = locating.likeliest(contenders)
+            cause.verdict = cause.verdict or self._prober.tasks.spawn(self._judge(cause))
+            if await cause.verdict:
+                return failures.absorb(loss)
+            rivals.remove(cause)
+        return loss in rivals
 
     async def _try_directly(self, loss: Loss) -> None:
         baseline = loss.wires.baseline
@@ -63,16 +62,16 @@ class Blame:
         loss.trial = loss.trial or self._prober.tasks.spawn(ask())
         await loss.trial
 
-    async def _judge(self, loss: Loss) -> None:
-        if not await self._looks_like_a_failure(loss):
-            return
-        branches = max([*path.values()].count(path.get(loss.far, 0)) for path in loss.paths)
-        flows = max(min(FLOWS_PER_BRANCH * (branches or MOST_FLOWS), MOST_FLOWS), LEAST_FLOWS)
-        crossing = await self._crossings.of_new_flows(loss.wire, loss.pairs, flows)
+    async def _judge(self, loss: Loss) -> bool:
+        if self._failures.absorb(loss) or not await self._looks_like_a_failure(loss):
+            return True
+        crossing = await self._crossings.search(loss.wire, loss.pairs, loss.paths)
         if crossing or not await self._is_still_lost(loss):
             self._acquit(loss, crossing)
-        elif not self._failures.absorb(loss):
+            return False
+        if not self._failures.absorb(loss):
             self._failures.announce(loss)
+        return True
 
     async def _looks_like_a_failure(self, loss: Loss) -> bool:
         """A wire toward one origin also loses its flows when that origin changes its routes."""
@@ -86,7 +85,7 @@ class Blame:
             loss.courses = await asker.traces(each.spot for each in loss.courses) or loss.courses
         if not loss.is_cut:
             await self._prober.until(loss.first_seen + NARROW_S * (not is_transit))
-            return loss.is_bypassed or (is_transit and not loss.may_be_crossed)
+            return (is_transit or loss.is_bypassed) and not loss.may_be_crossed
         if not loss.is_the_end:
             return is_transit and min(origins) > 0  # without ASes, they may all be one
         others = await asker.traces(asker.from_elsewhere(loss.spots[0], OTHER_WAYS))

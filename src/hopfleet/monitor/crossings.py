@@ -8,6 +8,9 @@ from hopfleet.monitor.baseline import Spot
 from hopfleet.monitor.wires import Wires
 from hopfleet.planner.probing import Prober, Unsent
 
+# New flows. So many for each branch all miss one of them less than once in a thousand.
+PER_BRANCH, FLOWS_AT_ONCE, MOST_FLOWS = 8, 32, 256
+
 
 class Crossings:
     def __init__(self, prober: Prober, asker: Asker, wires: Wires) -> None:
@@ -23,6 +26,32 @@ class Crossings:
         """A balancer that gains or loses a branch deals all its flows out anew."""
         other = self._wires.baseline.flows.other
         return await self.among(wire, map(other, islice(cycle(spots), flows)))
+
+    async def search(
+        self, wire: int, spots: Sequence[Spot], paths: Sequence[dict[int, int]]
+    ) -> list[Spot]:
+        """Send new flows until one crosses it, or so many have not that one would have.
+
+        Those count that leave its near router by another wire. If none does, all count, by the
+        width of the `paths` at its hop.
+        """
+        wires, baseline, far = self._wires, self._wires.baseline, self._wires.far.item(wire)
+        beside = {
+            it for it in wires.after(wires.near.item(wire)) if any(it in path for path in paths)
+        }
+        width = max([*path.values()].count(path.get(far, 0)) for path in paths)
+        pairs, sent, passed = cycle(spots), 0, 0
+        while sent < MOST_FLOWS:
+            flows = list(map(baseline.flows.other, islice(pairs, FLOWS_AT_ONCE)))
+            if found := await self.among(wire, flows):
+                return found
+            sent += FLOWS_AT_ONCE
+            passed += sum(baseline.id(self._asker.answers.get(each)) in beside for each in flows)
+            if passed >= PER_BRANCH * len(beside | {far}) or (
+                not passed and sent >= PER_BRANCH * width
+            ):
+                break
+        return []
 
     async def sighted(self, wire: int) -> list[Spot]:
         """Any probe may have met its far end."""

@@ -1,7 +1,7 @@
 """A sentinel on every wire, and what follows when its answer changes."""
 
 import math
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Container, Iterable, Sequence
 from itertools import cycle
 
 import numpy as np
@@ -34,6 +34,7 @@ class Links:
     """Sentinel n asks wire n's far end, and n + len(wires) its near one where that is needed.
 
     `suspect` is called with each flow that has left a wire for a reason that names no link.
+    `strayed` holds the origins whose routes are known to have changed.
     """
 
     def __init__(
@@ -44,6 +45,7 @@ class Links:
         impact: Impact,
         emit: Callable[[Event], None],
         suspect: Callable[[Spot, Address], None],
+        strayed: Container[int],
     ) -> None:
         self._prober, self._asker, self._wires, self._suspect = gate.prober, asker, wires, suspect
         self.failures = Failures(gate.prober, asker, wires, impact, emit, self._revive_all)
@@ -52,6 +54,7 @@ class Links:
             gate.prober, asker, self._crossings, self.failures, self.sweep, self._revive
         )
         self._impact, self._share = impact, impact.share[wires.far]
+        self._strayed = strayed
         self._turnstile = Turnstile(gate.prober.tasks, MOST_CHECKS)
         self._checks: dict[int, Task[None]] = {}
         self._lapsed: dict[int, set[Spot]] = {}  # witnesses that left while it still worked
@@ -141,6 +144,8 @@ class Links:
             return None
         deaf = {each.spot.vantage for each in courses if each not in heard}
         spots = [each for each in standing if each.vantage not in deaf] or [heard[0].spot]
+        origin = wires.baseline.origin.item
+        pairs = [each for each in pairs if origin(each.prefix) not in self._strayed] or spots[:1]
         return Loss(wires, wire, self._normal_at(wire), seen_at, spots, heard, pairs)
 
     def _listing(self, wire: int) -> list[Spot]:

@@ -33,7 +33,7 @@ class Loss:
     pairs: list[Spot]  # those, and others that the map takes to have crossed it
     is_passable: bool = False  # probes to its far address still come by its near router
     trial: Task[None] | None = None  # that finds that out
-    verdict: Task[None] | None = None  # that announces it, if it is a failure
+    verdict: Task[bool] | None = None  # whether it is borne out; a failure is announced then
     explained: Task[bool] | None = None  # by any failure
 
     def __post_init__(self) -> None:
@@ -70,14 +70,26 @@ class Loss:
 
     @property
     def may_be_crossed(self) -> bool:
-        """Its far end still answers, after what may be a new address of its near router."""
-        return not self.wires.is_shared[self.wire] and all(
-            any(
-                id == self.far and it.ids.get(hop - 1 - self.gap) == NONE
-                for hop, id in it.ids.items()
-            )
+        """Its far end still answers, after what may be another address of its near router."""
+        baseline = self.wires.baseline
+
+        def may_cross(course: Course, hop: int) -> bool:
+            if (before := course.ids.get(hop - 1 - self.gap, NONE)) == NONE:
+                return not course.meets(self.near)
+            return bool(baseline.identity[before] == baseline.identity[self.near])
+
+        return any(
+            may_cross(it, hop)
             for it in self.courses
+            for hop, id in it.ids.items()
+            if id == self.far
         )
+
+    def only_lacks_near(self, others: Sequence["Loss"]) -> bool:
+        """Its far end still answers, and its near address has gone with another wire."""
+        router = self.wires.baseline.router
+        is_met = any(self.far in each.ids.values() for each in self.courses)
+        return is_met and any(router[each.far] == router[self.near] for each in others)
 
     @property
     def relief(self) -> tuple[Address, Address] | None:
@@ -124,6 +136,9 @@ def on_most(ways: Sequence[set[int]]) -> list[int]:
 
 def contenders(losses: Sequence[Loss]) -> list[Loss]:
     """Every path that lost any of the wires had a branch across the failed one."""
+    losses = [
+        each for each in losses if not (each.may_be_crossed or each.only_lacks_near(losses))
+    ] or losses
     counts = Counter(wire for each in losses for way in each.ways for wire in way)
     most = max(counts[each.wire] for each in losses)
     return [each for each in losses if each.is_the_end] or [

@@ -44,9 +44,12 @@ class Monitor:
         self._events: list[Event] = []
         self._gate = gate = Gate(prober, chart.baseline, has_round)
         asker, samples, emit = Asker(prober, chart.wires), chart.samples, self._emit
-        self._links = links = Links(gate, asker, chart.wires, chart.impact, emit, self._suspect)
+        strayed = set[int]()
+        self._links = links = Links(
+            gate, asker, chart.wires, chart.impact, emit, self._suspect, strayed
+        )
         outages = Outages(gate, asker, samples, emit)
-        reroutes = Reroutes(gate, asker, samples, links.failures, emit)
+        reroutes = Reroutes(gate, asker, samples, links.failures, emit, strayed)
         self._routes = Routes(gate, asker, samples, links, outages, reroutes)
         suspect = partial(self._routes.suspect, is_watched=True)
         self._pairs = Pairs(gate, asker, chart.pairs, emit, suspect)

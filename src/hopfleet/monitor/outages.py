@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from hopfleet.core.addresses import Address, text
 from hopfleet.core.events import Event, Kind
+from hopfleet.maps.arrays import NONE
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import Spot
 from hopfleet.monitor.courses import Course, Times
@@ -80,6 +81,8 @@ class Outages:
         event = first.event(Kind.UNREACHABLE, subject, state, times, self._prober.now, touched)
         if first.last and len({each.stop for each in short}) == 1:
             event = replace(event, near=text(first.last))
+            if state == SOME and first.stop != NONE:  # one event for all that this router drops
+                return replace(event, subject=f"reach past {text(baseline.address(first.stop))}")
         if len({each.vantage for each in spots[0]}) == 1 < fleet:  # one event for all its origins
             vantage = baseline.map.vantages[first.spot.vantage].name
             return replace(event, subject=f"reach from {vantage}", vantage=vantage)

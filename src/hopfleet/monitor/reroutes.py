@@ -33,7 +33,8 @@ class _Reroute:
     event: Event
     classes: set[int]
     origin: int
-    spreads_until: float  # its origin's other classes may be found to have changed with it
+    known_since: float  # to this monitor
+    is_wide: bool = False  # other origins have moved with it
 
     @property
     def way(self) -> dict[int, Address]:
@@ -42,6 +43,8 @@ class _Reroute:
 
 
 class Reroutes:
+    """Their origins are added to `strayed`."""
+
     def __init__(
         self,
         gate: Gate,
@@ -49,9 +52,11 @@ class Reroutes:
         samples: Samples,
         failures: Failures,
         emit: Callable[[Event], None],
+        strayed: set[int],
     ) -> None:
         self._prober, self._baseline, self._random = gate.prober, gate.baseline, gate.random
         self._asker, self._samples, self._failures, self._emit = asker, samples, failures, emit
+        self._strayed = strayed
         self._open: dict[str, _Reroute] = {}
 
     def resume(self, event: Event) -> None:
@@ -62,11 +67,10 @@ class Reroutes:
         spot, old = next(iter(answers.items()))
         is_of_this_map = event.map in (0, baseline.map.manifest.version)
         if is_of_this_map or baseline.id(parse(event.far or "::")) not in baseline.listed(spot):
-            until = self._prober.now + SPREAD_PERIODS * self._samples.period_s
-            reroute = _Reroute(
-                event, self._classes(answers), baseline.origin.item(spot.prefix), until
-            )
+            origin = baseline.origin.item(spot.prefix)
+            reroute = _Reroute(event, self._classes(answers), origin, self._prober.now)
             self._open[event.subject] = reroute
+            self._strayed.add(reroute.origin)
             self._prober.tasks.spawn(self._follow(reroute, spot, old))
 
     def is_news(self, course: Course) -> bool:
@@ -76,7 +80,7 @@ class Reroutes:
         origin, classes = self._baseline.origin[course.spot.prefix], self._classes([course.spot])
         for known in self._open.values():
             if known.origin == origin and (
-                self._prober.now < known.spreads_until
+                self._prober.now < known.known_since + SPREAD_PERIODS * self._samples.period_s
                 or {*course.strange.values()} & {*known.way.values()}
             ):
                 known.classes |= classes
@@ -107,9 +111,10 @@ class Reroutes:
             h for h, a in first.strange.items() if all(a in it.hops.values() for it in others)
         ]
         for known in self._open.values():  # one router may have turned many origins' paths
-            is_timely = times.last_normal < known.event.confirmed
+            looked_s = SPREAD_PERIODS * self._samples.period_s * (known.event.id > 0)  # inherited
+            is_timely = known.is_wide or times.first_seen < known.known_since + looked_s
             if is_timely and known.event.far in [text(first.hops[each]) for each in shared]:
-                known.classes |= self._classes(answers)
+                known.classes, known.is_wide = known.classes | self._classes(answers), True
                 return
         alike = [each for each in asked if drawn[each] in answers.values()]
         event = replace(
@@ -179,6 +184,7 @@ class Reroutes:
                 if new == mapped or not self._failures.across(passed, steady_at):
                     self._emit(reroute.event)
         self._open.pop(reroute.event.subject, None)
+        self._strayed &= {each.origin for each in self._open.values()}
 
 
 def _parting(event: Event, course: Course, parts: int, watched: int) -> Event:
