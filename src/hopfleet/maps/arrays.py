@@ -3,6 +3,7 @@
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
+from functools import partial
 from typing import Any, TypeAlias, TypeVar
 
 import numpy as np
@@ -38,6 +39,14 @@ def in_threads(
             yield begun.popleft().result()
 
 
+def in_pieces(work: Callable[..., Array], *columns: Array) -> Array:
+    """The joined results for slices of the columns, so that no step holds much at once. Several
+    results are the rows of a matrix."""
+    starts = range(0, len(columns[0]) or 1, _PIECE)
+    pieces = ([column[start : start + _PIECE] for start in starts] for column in columns)
+    return np.concatenate(list(in_threads(work, *pieces)), axis=-1)
+
+
 def in_order(keys: Array) -> Array:
     """argsort. Many keys are dealt into ranges, which threads sort."""
     if len(keys) <= _MANY:
@@ -61,14 +70,9 @@ def search(keys: Array, wanted: Array, sorter: Array | None = None) -> Array:
     """searchsorted. Many values are looked up in order, which spares most cache misses."""
     if len(wanted) < _FEW:
         return keys.searchsorted(wanted, sorter=sorter)
-    places = np.empty(len(wanted), np.intp)
     if len(wanted) > _MANY:
-
-        def fill(start: int) -> None:
-            places[start : start + _PIECE] = search(keys, wanted[start : start + _PIECE], sorter)
-
-        list(in_threads(fill, range(0, len(wanted), _PIECE)))
-        return places
+        return in_pieces(partial(search, keys, sorter=sorter), wanted)
+    places = np.empty(len(wanted), np.intp)
     order = wanted.argsort()
     places[order] = keys.searchsorted(wanted[order], sorter=sorter)
     return places
@@ -78,6 +82,8 @@ def find(keys: Array, wanted: Array) -> Array:
     """The row of each wanted value in sorted `keys`, or NONE."""
     if not len(keys):
         return np.full(wanted.shape, NONE)
+    if wanted.ndim == 1 and len(wanted) > _MANY:
+        return in_pieces(partial(find, keys), wanted)
     rows = np.minimum(search(keys, wanted), len(keys) - 1)
     return np.where(keys[rows] == wanted, rows, NONE)
 

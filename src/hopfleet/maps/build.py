@@ -89,19 +89,23 @@ def build(
         del selection, sources
         found.update(zip(NUMBERED_AHEAD, map(pa.table, numbered), strict=True))
         bare, identity = _index(job, found, tally, book, pool, aside)
+        for name in NUMBERED_AHEAD:
+            del found[name]
         bare = replace(bare, refusals=own.refusals())
         bare = withdraw_replies_past_targets(bare, own.past_targets())
         bare, shortfalls = withdraw_short_ends(spines.with_turn_offs(bare))
         if cancelled:
             withdraw_lifted_blocks(bare.prefixes, job)
             withdraw_unsettled_ends(bare.prefixes, found["settled"])
-        bare = replace(bare, bases=graded(bare), delays=find_delays(bare, pool))
+        bare = replace(bare, bases=graded(bare))
+        pa.default_memory_pool().release_unused()
 
         def write_draft() -> dict[str, pa.Table]:
             ix.write_fleet(out_dir, job)
-            ix.write_index(out_dir, bare, pool)
+            draft = replace(bare, delays=find_delays(bare, pool))
+            ix.write_index(out_dir, draft, pool)
             write_limits(out_dir, found["limits"])
-            tables = _write_tables(out_dir, bare, book, labels, cancelled)
+            tables = _write_tables(out_dir, draft, book, labels, cancelled)
             drafted()
             return tables
 

@@ -25,6 +25,7 @@ from hopfleet.maps.arrays import (
     distinct,
     find,
     first_rows,
+    in_pieces,
     last_rows,
     packed,
     strings,
@@ -117,7 +118,6 @@ class AddressBook:
         )
         known = pa.chunked_array([listed, *pool.map(pc.unique, pieces)]).unique().drop_null()
         self.address = np.sort(to_numpy(known))
-        self.values = to_arrow(self.address)
         self.text = address_column(self.address)
         self.is_identity = np.array(list(map(is_identity, packed(self.address))), bool)
 
@@ -125,7 +125,12 @@ class AddressBook:
         return len(self.address)
 
     def ids(self, column: pa.Array | pa.ChunkedArray) -> Array:
-        return to_numpy(pc.index_in(column, value_set=self.values).fill_null(NONE))
+        def among(some: pa.Table) -> Array:
+            coded = some[0].combine_chunks().dictionary_encode()
+            known = find(self.address, to_numpy(coded.dictionary)).astype(np.int32)
+            return to_numpy(pa.array(known).take(coded.indices).fill_null(NONE))
+
+        return in_pieces(among, pa.table({"address": column}))
 
     def columns(self, table: pa.Table) -> dict[str, Array]:
         return {

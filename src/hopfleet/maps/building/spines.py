@@ -14,7 +14,7 @@ from hopfleet.core.findings import Findings
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.arcs import rows_under
-from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, last_rows
+from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, in_pieces, last_rows
 from hopfleet.maps.building.compact import AddressBook
 from hopfleet.maps.sightings import Sightings, link_key
 from hopfleet.topology import rules
@@ -67,8 +67,7 @@ def onward(
     key = ix.pair_key(found["tree"], found["near"])
     rows = first_rows(key)
     key, far = key[rows], found["far"][rows]
-    following = find(key, ix.pair_key(ix.high(key), far))
-    return ix.Onward(key, far, found["gap"][rows], following.astype(np.int32))
+    return ix.Onward(key, far, found["gap"][rows], _steps_from(key, key, far))
 
 
 def _standing(steps: Columns, prefixes: ix.Prefixes) -> Columns:
@@ -86,29 +85,45 @@ def with_turn_offs(index: ix.Index) -> ix.Index:
     """Give a tail's step from a router to the other interfaces of it that paths come in by. They
     would pass it, meet the tail further on, and come back."""
     onward, router, base = index.onward, index.addresses.router, index.prefixes.base
-    tree, near = ix.high(onward.key), ix.low(onward.key)
-    rows = np.flatnonzero((base[tree] != NONE) & (index.addresses.inventory[near] == NONE))
     aliased = np.flatnonzero(np.bincount(router, minlength=len(router))[router] > 1)
     aliases = np.sort(ix.pair_key(router[aliased], aliased))
-    owners, found = rows_under(aliases, router[near[rows]])
-    rows, alias = rows[owners], ix.low(aliases[found])
-    key = ix.pair_key(tree[rows], alias)
-    is_passed = find(onward.key, ix.pair_key(base[tree[rows]], alias)) != NONE
-    is_passed |= np.isin(alias, ix.low(index.approaches.key))
-    lacking = np.flatnonzero(is_passed & (find(onward.key, key) == NONE))
-    lacking = lacking[first_rows(key[lacking])]
-    rows = np.append(np.arange(len(tree)), rows[lacking])
-    key = np.append(onward.key, key[lacking])
-    order = key.argsort(kind="stable")
-    return with_onward(index, key[order], onward.far[rows[order]], onward.gap[rows[order]])
+    is_approached = np.bincount(ix.low(index.approaches.key), minlength=len(router)) > 0
+
+    def lacking(steps: Array, *rest: Array) -> Array:
+        tree, near = ix.high(steps), ix.low(steps)
+        rows = np.flatnonzero((base[tree] != NONE) & (index.addresses.inventory[near] == NONE))
+        owners, found = rows_under(aliases, router[near[rows]])
+        rows, alias = rows[owners], ix.low(aliases[found])
+        is_passed = find(onward.key, ix.pair_key(base[tree[rows]], alias)) != NONE
+        is_passed |= is_approached[alias]
+        rows, key = rows[is_passed], ix.pair_key(tree[rows], alias)[is_passed]
+        return np.stack([key, *(each[rows] for each in rest)])[:, find(onward.key, key) == NONE]
+
+    return with_further(index, *in_pieces(lacking, onward.key, onward.far, onward.gap))
+
+
+def with_further(index: ix.Index, key: Array, far: Array, gap: Array) -> ix.Index:
+    """With steps that it lacks. The first of each key stands."""
+    onward, rows = index.onward, first_rows(key)
+    at = onward.key.searchsorted(key[rows])
+    columns = zip((onward.key, onward.far, onward.gap), (key, far, gap), strict=True)
+    return with_onward(index, *(np.insert(old, at, new[rows]) for old, new in columns))
 
 
 def with_onward(index: ix.Index, key: Array, far: Array, gap: Array) -> ix.Index:
     """With other steps, in order of `key`."""
-    following = find(key, ix.pair_key(ix.high(key), far)).astype(np.int32)
-    step = find(key, ix.pair_key(ix.high(index.crossings.key), index.crossings.address))
-    crossings = replace(index.crossings, step=step.astype(np.int32))
-    return replace(index, onward=ix.Onward(key, far, gap, following), crossings=crossings)
+    joins, onward = index.crossings, ix.Onward(key, far, gap, _steps_from(key, key, far))
+    crossings = replace(joins, step=_steps_from(key, joins.key, joins.address))
+    return replace(index, onward=onward, crossings=crossings)
+
+
+def _steps_from(steps: Array, keys: Array, addresses: Array) -> Array:
+    """The row of `steps` that leads on from each address, in the tree of its sorted key."""
+
+    def among(some: Array, address: Array) -> Array:
+        return find(steps, ix.pair_key(ix.high(some), address)).astype(np.int32)
+
+    return in_pieces(among, keys, addresses)
 
 
 def beginnings(
@@ -140,7 +155,7 @@ def mend_first_hops(approaches: ix.Approaches, replies: ix.Replies, links: ix.Li
     if not len(rows):
         return
     vantage, hop = np.divmod(ix.high(approaches.key[rows]), 1 << 8)
-    early = np.flatnonzero(ix.hop_of(replies.key) < hop.max())
+    early = replies.where(lambda some: ix.hop_of(some.key) < hop.max())
     early = early[replies.outcome(early) == Outcome.TIME_EXCEEDED]
     heard = ix.pair_key(replies.vantage(early), replies.hop(early))
     order = first_rows(heard)
@@ -157,8 +172,7 @@ def mend_first_hops(approaches: ix.Approaches, replies: ix.Replies, links: ix.Li
 
 def crossings(begun: Future[Beginnings], on: Future[ix.Onward]) -> ix.Crossings:
     joins = begun.result().joins
-    step = find(on.result().key, ix.pair_key(ix.high(joins["key"]), joins["address"]))
-    return ix.Crossings(**joins, step=step.astype(np.int32))
+    return ix.Crossings(**joins, step=_steps_from(on.result().key, joins["key"], joins["address"]))
 
 
 def _from_approaches(

@@ -42,6 +42,7 @@ def _current(index: ix.Index) -> ix.Links:
 
 def with_branches(index: ix.Index, identity: Array, pool: Executor) -> ix.Index:
     """`identity` is equal for the addresses that the budget took for one router."""
+    responders = pool.submit(find_responders, index)
     ends = last_hops(index)
     views = index.replies.views()
     node = find_nodes(index, identity, ends, views)
@@ -49,7 +50,7 @@ def with_branches(index: ix.Index, identity: Array, pool: Executor) -> ix.Index:
     faces, has_faces = find_faces(node, index.links, views)
     index = replace(index, nodes=ix.Nodes(node, has_faces), arcs=arcs, bundles=bundles, faces=faces)
     index = replace(index, entrances=find_entrances(index.links, len(node)))
-    index = replace(index, responders=find_responders(index, pool), shortcuts=find_shortcuts(index))
+    index = replace(index, shortcuts=find_shortcuts(index))
     taken = find_taken(index, pool)
     steps, flows = find_steps(index, taken, with_twin_ends(index, ends), pool)
     index = turn_off(mend(replace(index, steps=steps), flows))
@@ -57,4 +58,5 @@ def with_branches(index: ix.Index, identity: Array, pool: Executor) -> ix.Index:
     parts = list(pool.map(partial(Trees, index, flows), *tree_ranges(steps.key)))
     forks, leads = find_diamonds(index, parts, pool)
     index = replace(index, forks=forks, leads=leads, exits=find_exits(index, parts, taken, pool))
+    index = replace(index, responders=responders.result())
     return replace(index, company=company.result(), wavering=wavering.result())

@@ -188,6 +188,7 @@ def _agreeing(router: Array, views: Array, a: Array, b: Array, ranks: Iterable[A
     that are surer.
     """
     sound = np.zeros(len(a), bool)
+    views = views[np.isin(router, router[np.append(a, b)])[ix.high(views)]]
     for chosen in ranks:
         viewers = distinct(ix.pair_key(router[ix.high(views)], ix.low(views)))
         clash = (router[a] != router[b]) & (_in_common(viewers, router[a], router[b]) > 0)

@@ -1,11 +1,13 @@
 """Paths that would pass their turn-off, meet their tail further on, and come back."""
 
+from functools import partial
+
 import numpy as np
 
 from hopfleet.maps import index as ix
 from hopfleet.maps.arcs import far_of, rows_at, rows_under
-from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, hashed
-from hopfleet.maps.building.spines import with_onward
+from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, hashed, in_pieces
+from hopfleet.maps.building.spines import with_further
 
 
 def turn_off(index: ix.Index) -> ix.Index:
@@ -14,23 +16,18 @@ def turn_off(index: ix.Index) -> ix.Index:
     links = index.links.take((index.links.doubt == 0) & (index.links.gap == 0))
     inward = np.sort(ix.pair_key(links.far, links.near))
     tree = ix.high(index.onward.key)
-    is_fresh = (index.prefixes.base[tree] != NONE) & ~index.prefixes.loops(tree)
-    while is_fresh.any():
-        onward = index.onward
-        key, rows = _turns(index, inward, np.flatnonzero(is_fresh & (onward.next != NONE)))
-        if not len(key):
-            break
-        rows, key = np.append(np.arange(len(onward.key)), rows), np.append(onward.key, key)
-        order = key.argsort(kind="stable")
-        index = with_onward(index, key[order], onward.far[rows[order]], onward.gap[rows[order]])
-        is_fresh = order >= len(onward.key)
+    fresh = np.flatnonzero((index.prefixes.base[tree] != NONE) & ~index.prefixes.loops(tree))
+    while (turns := in_pieces(partial(_turns, index, inward), fresh)).size:
+        index = with_further(index, *turns)
+        fresh = index.onward.key.searchsorted(distinct(turns[0]))
     return index
 
 
-def _turns(index: ix.Index, inward: Array, back: Array) -> tuple[Array, Array]:
-    """The keys (tree, address) that lack a step, and the rows of `Onward` to copy. `back` are the
-    rows that may lead back to a turn-off, and `inward` the sorted keys (far, near) of links."""
+def _turns(index: ix.Index, inward: Array, back: Array) -> Array:
+    """The key, far end and gap of each step that is lacking. `back` are the rows of `Onward` that
+    may lead back to a turn-off, and `inward` the sorted keys (far, near) of links."""
     onward, node = index.onward, index.nodes.node
+    back = back[onward.next[back] != NONE]
     beyond, turn, off = ix.low(onward.key[back]), onward.far[back], onward.far[onward.next[back]]
     shapes = hashed(beyond, turn, off)  # most repeat in many tails
     some = first_rows(shapes)
@@ -53,5 +50,5 @@ def _turns(index: ix.Index, inward: Array, back: Array) -> tuple[Array, Array]:
         owners[far_of(index.arcs.key[arcs]) == node[ix.low(onward.key[back[owners]])]]
     )
     lacking = np.setdiff1d(np.flatnonzero(find(onward.key, key) == NONE), goes_on)
-    lacking = lacking[first_rows(key[lacking])]
-    return key[lacking], onward.next[back[lacking]]
+    rows = onward.next[back[lacking]]
+    return np.stack([key[lacking], onward.far[rows], onward.gap[rows]])
