@@ -17,6 +17,7 @@ class Trace(trace.Trace):
         "asked_at",
         "awaited",
         "earlier_flow",
+        "has_quiet_look",
         "is_refused_elsewhere",
         "long_looks",
         "looked_past",
@@ -37,6 +38,7 @@ class Trace(trace.Trace):
         self.twin: Address | None = None  # another vantage's last hop, which may be this one's
         self.asked_at = 0.0  # when a silence past the top was last put to the test again
         self.sweeps = 0  # that have done so since its router last spent a token
+        self.has_quiet_look = False  # one of those came when its block was quiet
         self.is_refused_elsewhere = False  # the same prefix, for another vantage
 
     @staticmethod

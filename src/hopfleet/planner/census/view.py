@@ -55,7 +55,7 @@ class View:
         self.start = 0  # the hop limit of a first probe; 0 until some path's length is known
         self.window = Turnstile(asker.context.prober.tasks, 1)  # of traces that need `start`
         self.is_vouched = False  # it has seen some path's true end
-        self.quiet_since = -math.inf
+        self.is_quiet = False  # only sweeps, and what they start, take tokens now
         self._context, self._prober = asker.context, asker.context.prober
         self._is_fickle = False  # one flow has taken two paths
         self._is_patchy = False  # some router is on a branch that few probes take
@@ -227,7 +227,7 @@ class View:
             await self._look_far(trace, top)
             is_first = not record.is_trusted and await self._look_first(trace, top, record)
             is_early = not is_first and record.ends < constants.USUAL_ENDS
-            if self._is_fickle and trace.ends_at(top) and is_early:
+            if self.is_random and trace.ends_at(top) and is_early:
                 await self._take_usual(trace)
             await self._insist(trace, top, 1, constants.SHORT_LOOK)
             if trace.top == top:
@@ -276,6 +276,9 @@ class View:
             if record.is_trusted:
                 return False
             await self._repeat(trace)
+            if trace.misses.get(top, 0) >= constants.FEW_TRIES and not record.is_patchy:
+                await self.asker.pause()  # it has run out of tokens, or answered twice by luck
+                await self._repeat(trace)
             await self._insist(trace, top, constants.FEW_TRIES, 1)
             record.is_trusted |= trace.ends_at(top)
             return True
@@ -332,6 +335,9 @@ class View:
             usual = max(expired, key=lambda r: (backs[r.reply_hop_limit], sources[r.responder]))
             trace.take(usual)
             trace.flow.results[top] = usual
+            # The other addresses may be another router's, and this one on a rare branch.
+            is_rare = constants.FEW_TRIES * sources[usual.responder] <= len(expired)
+            self._record_at_top(trace).is_patchy |= is_rare
 
     async def _insist(self, trace: Trace, top: int, least: int, look: int) -> None:
         while trace.ends_at(top) and (hops := self._wanted(trace, least, look)):
@@ -371,7 +377,7 @@ class View:
         if top in trace.zeroes and record.quotes:
             least = 2 * constants.FEW_TRIES  # it has answered for the router before it
         is_rare = self._is_on_rare_branch(record)
-        if (is_rare or self._is_fickle) and trace.misses.get(top, 0) >= constants.FEW_TRIES:
+        if (is_rare or self.is_random) and trace.misses.get(top, 0) >= constants.FEW_TRIES:
             least = constants.RAREST_BRANCH_TRIES  # few probes meet even this router
         if is_rare:
             tries = max(least, record.tries(constants.PATCHY_MISSES))
@@ -408,7 +414,7 @@ class View:
             return True
         # A router that serves no prefix itself may have a successor whose tokens others took.
         may_lead_on = not (record.has_host or record.has_refused)
-        if self.lacks_long_look(trace) or (may_lead_on and trace.asked_at < self.quiet_since):
+        if self.lacks_long_look(trace) or (may_lead_on and self.is_quiet > trace.has_quiet_look):
             return True
         return trace.sweeps < self._quiet_sweeps(trace) or bool(self._wanted(trace, 1, 1))
 
@@ -455,6 +461,7 @@ class View:
         top, record, hops = trace.top, self._record_at_top(trace), self.silent_hops(trace)
         trace.asked_at = began = self._prober.now
         trace.sweeps += 1
+        trace.has_quiet_look |= self.is_quiet and not is_late
         if not hops:
             return True
         if trace.turn:

@@ -40,7 +40,7 @@ class Views:
     def fall_quiet(self) -> None:
         """None of the block's other probes takes a token now."""
         for view in self._views.values():
-            view.quiet_since = self._prober.now
+            view.is_quiet = True
 
     def doubt_ends_near(self, own: View, hop: int) -> None:
         """At or before a router that one view has at this hop, and the others at any."""
