@@ -98,11 +98,12 @@ class Jury:
 
         def weight(one: Opinion) -> tuple[int, ...]:
             holder = one.trace.flow.target[: ALLOCATION_BITS // 8]
-            is_passed = any(self.gets_past(other, one) for other in opinions)
+            passing = [other for other in opinions if self.gets_past(other, one)]
             votes = sum(self._are_one(one, other) for other in opinions)
             return (
-                one.is_certain,
-                not is_passed,
+                # The target may have answered by a shorter per-packet branch.
+                one.is_certain and not any(each.trace.has_two_lengths for each in passing),
+                not passing,
                 one.trace.arrival is not None,
                 one.address not in self._stops,  # though it may have targets of its own
                 one.view.vantage == passer,
@@ -110,7 +111,7 @@ class Jury:
                 one.network in self.networks or one.address.startswith(holder),
                 sum(other.network == one.network for other in opinions),
                 one.trace.turn is not None,
-                not is_passed or one.is_usual_end,
+                not passing or one.is_usual_end,
                 one.end.hop if votes == 1 else one.trace.refusal is not None,
             )
 
