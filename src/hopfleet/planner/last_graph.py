@@ -13,6 +13,8 @@ from hopfleet.planner import constants
 from hopfleet.planner.graph import Arc, Graph, Interface, Link, Node
 from hopfleet.planner.last_map import LastMap
 
+NEARLY_DONE = 0.95  # of a cancelled round's targets, that are in trees
+
 
 @dataclass(slots=True, eq=False)
 class OldArc:
@@ -43,8 +45,9 @@ class LastGraph:
         self._by_arc = self._arc_of.argsort(kind="stable")
         self._starts = self._arc_of[self._by_arc].searchsorted(np.arange(len(index.arcs.key) + 1))
         self._turn = manifest.version
-        # Its searches count only if they were finished, and made from most of these vantages.
-        self._was_thorough = len(index.steps.key) > 0 and not manifest.cancelled
+        # Its searches count only if most were finished, and made from most of these vantages.
+        is_done = not manifest.cancelled or np.mean(index.prefixes.tree != NONE) > NEARLY_DONE
+        self._was_thorough = len(index.steps.key) > 0 and bool(is_done)
         self._was_thorough &= bool(np.mean(last.vantages != NONE) > 0.5)
 
     def arc(self, id: int) -> OldArc:
