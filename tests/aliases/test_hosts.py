@@ -225,3 +225,22 @@ def test_the_last_rounds_pieces_stay_together_until_this_round_has_explored_them
     sketch = Sketch({piece: host}, dict.fromkeys((host, piece), BUSY_REPLIES))
     sketch.hear(host, piece)
     assert sketch.share(host, piece)
+
+
+def test_a_busy_piece_that_does_not_show_as_an_egress_stays_with_one_that_does():
+    sketch, egress, piece = Sketch(), end("a", 0, 1), end("a", 1, 1)
+    sketch.path(egress, end("a", 0, 2))
+    sketch.path(piece, end("b", 0, 1))
+    for address in egress, piece:
+        sketch.identities.add_signals(address, Signals.COUNTER, None)
+        sketch.echo(address)
+    sketch.hear(egress, piece, replies=BUSY_REPLIES)
+    assert sketch.share(egress, piece)
+
+
+def test_a_busy_last_hop_does_not_share_its_slots_with_its_site():
+    sketch, busy, small = Sketch(), end("a", 0, 1), end("a", 1, 1)
+    sketch.hear(busy, small)
+    assert sketch.share(busy, small)
+    sketch.hear(busy, replies=EXPLORED_REPLIES)
+    assert not sketch.share(busy, small)

@@ -125,8 +125,6 @@ class Hosts:
         identities, weight = self._identities, self._weight(identity)
         host, is_alone, is_lodger = None, True, False
         is_explored = self._is_explored(identity)
-        # Not every egress shows as one. But two busy routers must not share on less evidence.
-        least_egresses = 1 if position.is_echoed and weight < BUSY_REPLIES else 2
         for other, is_alike in self._in_its_place(identity, columns, position):
             if identities.are_apart(identity, other):
                 continue
@@ -134,13 +132,17 @@ class Hosts:
             if identity in self._hosts_of(other):  # or its family would never join another
                 continue
             egresses = sum(map(identities.may_be_egresses, (identity, other)))
-            is_kindred = is_alike or egresses >= least_egresses
-            is_parted = not is_kindred and is_explored and self._is_explored(other)
-            if not is_parted and 2 * self._weight(other) >= weight:  # pieces grow side by side
-                host, is_lodger = (
-                    other,
-                    not is_kindred and self._may_lodge(identity, position, other),
-                )
+            # Not every egress shows as one. But two busy routers must not share on less evidence.
+            is_likely = weight < BUSY_REPLIES or identities.give_signals(identity, other)
+            is_kindred = is_alike or egresses + (position.is_echoed and is_likely) >= 2
+            if 2 * self._weight(other) < weight:  # pieces grow side by side
+                continue
+            may_lodge = not is_kindred and self._may_lodge(identity, position, other)
+            # A busy last hop sets the round's time, and its own faces are soon tied by votes.
+            if may_lodge and self._counts[0, self._columns_of(other)].sum() >= EXPLORED_REPLIES:
+                continue
+            if is_kindred or not (is_explored and self._is_explored(other)):
+                host, is_lodger = other, may_lodge
                 break
         is_whole = is_explored and identities.has_aliases(identity)
         is_placed = is_explored and position.is_comparable and identities.leads_on(identity)

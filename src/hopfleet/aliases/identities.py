@@ -185,6 +185,9 @@ class Identities:
         beside = (each for node in one.nodes() for each in self._graph.beside(node))
         return other in map(self._groups.of.__getitem__, beside)
 
+    def give_signals(self, *addresses: Address) -> bool:
+        return all(self._group(address).signals for address in addresses)
+
     def are_close(self, a: Address, b: Address) -> bool:
         """Whether the two identities, or their neighbours, have an address block in common."""
         return not self._blocks(a).isdisjoint(self._blocks(b))
