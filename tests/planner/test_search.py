@@ -107,7 +107,10 @@ def test_flows_across_a_silence_count_without_a_reply_from_the_hot_router_before
     prober.load_s = lambda _: 1
     tracer.graph.interface(address("a")).node.price = 6
     prober.run(Search(tracer, tree).run())
-    assert sum(result.responder == address("c") for _, result in prober.sent) < 20
+    [link] = tracer.graph.interface(address("a")).after.values()
+    assert link.flows >= stopping_point(1)
+    assert sum(result.responder == address("a") for _, result in prober.sent) < link.flows / 2
+    assert len(prober.sent) < 100
 
 
 def test_a_vantage_whose_flows_meet_the_tree_too_early_is_walked_again():
