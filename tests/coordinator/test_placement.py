@@ -8,10 +8,10 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from hopfleet.control.tenure import ERA_KEY, claim, holder_key, wait_for_vacancy
-from hopfleet.coordinator.machines import FIRST_REST_S, Machine, Speedometer
+from hopfleet.coordinator.machines import FIRST_REST_S, Machine, Speedometer, shares
 from hopfleet.coordinator.placement import REPLICAS, Host, misplaced, preferences
 from hopfleet.coordinator.proxy import ProxiedStore, mount_proxy
-from hopfleet.coordinator.state import KEEPER, LEADER, STATE_KEY, Duty
+from hopfleet.coordinator.state import KEEPER, KEEPERS, LEADER, STATE_KEY, Duty
 from hopfleet.net import Client, Denied, Role, Server
 from hopfleet.store.marks import JOB, MAP, Log, Marks, Segment, Term
 from hopfleet.store.protocol import APPEND, MERGE, Record
@@ -49,6 +49,17 @@ def test_moves_end_and_none_returns_a_role_to_where_it_was(machines, random):
         hosted[roles[0]] = preferences(roles[:1], hosted, hosts)[roles[0]][0]
         assert hosted[roles[0]] != before
     pytest.fail("roles keep moving")
+
+
+def test_the_two_keepers_are_never_on_one_worker():
+    hosted = dealt(5, hosts := [HOME, Host("x", 64)])
+    assert {hosted[role] for role in KEEPERS} == {"x", REPLICAS}
+    assert not misplaced(hosted, hosts, dict.fromkeys(hosted, 0.0))
+
+
+def test_workers_on_one_machine_offer_its_cores_and_memory_once():
+    whole, quarter = Machine(32, 120, 1, 32, 1), Machine(8, 120, 2, 32, 2)
+    assert set(shares([whole] * 4 + [quarter] * 2)) == {(8, 30), (8, 60)}
 
 
 def test_one_pause_is_not_slowness_and_a_machine_that_stays_slow_is_tried_ever_more_seldom():

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from hopfleet.agent import routes
 from hopfleet.cli import main
 from hopfleet.control.embedded import EmbeddedStore
-from hopfleet.coordinator import chores, leader, loading, machines, outpost, replica, state
+from hopfleet.coordinator import chores, leader, loading, machines, replica, state, worker
 from hopfleet.coordinator.processes import kill
 from hopfleet.coordinator.state import STATE_KEY
 from hopfleet.net import TlsNetwork, wire
@@ -163,7 +163,7 @@ def is_a_later_release():
     send, record = wire._encode_into, state.encode_state
     wire._encode_into = lambda message, *rest: send(grown(message), *rest)
     state.encode_state = lambda value: record(grown(value))
-    for module in outpost, replica, routes:
+    for module in worker, replica, routes:
         module.RELEASE = LATER
 
 

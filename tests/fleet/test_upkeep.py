@@ -130,6 +130,10 @@ def test_a_round_goes_on_through_an_upgrade_a_growth_and_a_backup_and_ends_after
 def test_a_growth_ends_by_itself_although_its_command_and_then_every_replica_is_killed(site):
     fleet = with_a_first_map(site, "etcd")
     invite(site).kill()
+    head, _, tail = (site.directory / "five.toml").read_text().rpartition("127.0.0.1")
+    (site.directory / "uncertified.toml").write_text(f"{head}127.0.0.2{tail}")
+    refusal = site.run("coordinator", "--config=uncertified.toml", "--name=e", status=2)
+    assert "etcd.pem is not for 127.0.0.2" in refusal
     start_newcomers(site, fleet)
     site.eventually((site.directory / "data" / "d.control" / "etcd").exists)
     for replica in fleet.replicas.values():

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from hopfleet.control.daemon import Member
 from hopfleet.control.embedded import EmbeddedStore
 from hopfleet.control.store import ControlStore
-from hopfleet.coordinator.machines import Machine, this_machine
+from hopfleet.coordinator.machines import Machine, shares, this_machine
 from hopfleet.coordinator.proxy import ProxiedStore
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Budget, Job, Schedule, Settings, Vantage
@@ -77,7 +77,7 @@ class JobFiles(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
 def fitting_shards(job: Job, workers: Sequence[Machine] = ()) -> int:
     """As many as the job is worth, and as this machine or the workers have room for."""
     here = this_machine()
-    room = sum(shards_that_fit(job, w.cores * SHARDS_PER_CORE, w.memory_bytes) for w in workers)
+    room = sum(shards_that_fit(job, n * SHARDS_PER_CORE, size) for n, size in shares(workers))
     return min(shard_count(job, here.cores, here.memory_bytes, room), MAX_SHARDS)
 
 

@@ -5,7 +5,7 @@ import os
 import time
 import zlib
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 from statistics import median
@@ -25,6 +25,8 @@ FIRST_REST_S, LONGEST_REST_S = 30.0, 1800.0
 class Machine(msgspec.Struct, frozen=True):
     cores: Annotated[int, msgspec.Meta(ge=1)]
     memory_bytes: int
+    kernel: int = 0  # the same for all processes of one machine
+    all_cores: int = 0  # of which it may offer fewer
     pool: int = 0  # the same for processes that compete for the same cores on equal terms
 
     @property
@@ -35,11 +37,18 @@ class Machine(msgspec.Struct, frozen=True):
 
 def this_machine(cores: int | None = None) -> Machine:
     allowed = sorted(os.sched_getaffinity(0))
-    terms = [
-        Path(f"/proc/{each}").read_text() for each in ("sys/kernel/random/boot_id", "self/cgroup")
-    ]
-    pool = zlib.crc32(f"{terms} {allowed} {os.nice(0)}".encode())
-    return Machine(cores or len(allowed), psutil.virtual_memory().total, pool)
+    kernel = zlib.crc32(Path("/proc/sys/kernel/random/boot_id").read_bytes())
+    terms = f"{Path('/proc/self/cgroup').read_text()} {allowed} {os.nice(0)}"
+    cores, pool = cores or len(allowed), zlib.crc32(terms.encode(), kernel)
+    return Machine(cores, psutil.virtual_memory().total, kernel, max(cores, len(allowed)), pool)
+
+
+def shares(workers: Sequence[Machine]) -> Iterator[tuple[float, float]]:
+    """The cores and the bytes that each has to itself, since several may be on one machine."""
+    for each in workers:
+        offered = sum(other.cores for other in workers if other.pool == each.pool)
+        sharing = sum(other.kernel == each.kernel for other in workers)
+        yield each.cores * min(1.0, each.all_cores / offered), each.memory_bytes / sharing
 
 
 class Speedometer:

@@ -23,7 +23,18 @@ from hopfleet.coordinator import growth
 from hopfleet.coordinator.config import API_SUFFIX, Config, Replica
 from hopfleet.core import durable
 from hopfleet.core.errors import HopfleetError, InputError
-from hopfleet.net import Client, Method, Network, Peer, Refused, Role, RpcError, Server
+from hopfleet.net import (
+    Client,
+    Method,
+    Network,
+    Peer,
+    Refused,
+    Role,
+    RpcError,
+    Server,
+    split_address,
+)
+from hopfleet.net.authority import check_etcd_host
 from hopfleet.store.backups import copy_store
 from hopfleet.store.transfer import together
 
@@ -156,6 +167,9 @@ class Roster:
         return self._config.store_dir(self._own.name).with_suffix(".copy")
 
     async def _copy_store(self, hosts: int) -> None:
+        if self._config.control == "etcd":  # a member that cannot join would still count
+            host, _ = split_address(self._config.replica(self._own.name).address)
+            check_etcd_host(self._config.credentials, host)
         try:
             await copy_store(self._network, self._config.addresses[:hosts], self._copy_dir)
         except HopfleetError as error:

@@ -9,9 +9,9 @@ from hopfleet.agent.process import run_agent
 from hopfleet.control import embedded
 from hopfleet.coordinator.backend import FleetBackend
 from hopfleet.coordinator.config import API_SUFFIX, Config, Replica
-from hopfleet.coordinator.outpost import run_outpost
 from hopfleet.coordinator.processes import ForkServer, until_terminated
 from hopfleet.coordinator.replica import STOP_S, Note, run_replica
+from hopfleet.coordinator.worker import serve_as_worker
 from hopfleet.core.job import Vantage
 from hopfleet.fleet.supervisor import Service
 from hopfleet.net import TlsNetwork, agent_file
@@ -45,7 +45,7 @@ def worker_service(config: Config, tell: Callable[[Note], None]) -> Service:
     name = config.worker.name
 
     def work() -> object:
-        return run_outpost(config, ForkServer(f"{name}.forks"), tell)
+        return serve_as_worker(config, ForkServer(f"{name}.forks"), tell)
 
     return Service("worker", name, work, config.store_dir(name), config.worker.address)
 

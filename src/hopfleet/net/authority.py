@@ -77,6 +77,13 @@ def make_credentials(
         durable.replace(etcd_file(directory), etcd.issue("member", names, serves=True))
 
 
+def check_etcd_host(directory: Path, host: str) -> None:
+    certificate = x509.load_pem_x509_certificate((path := etcd_file(directory)).read_bytes())
+    names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+    if str(_host_name(host).value).lower() not in {str(each.value).lower() for each in names}:
+        raise InputError(f"{path} is not for {host}; run `hopfleet credentials` with every --host")
+
+
 def _make_for_readers(directory: Path) -> None:
     """Both follow from other files, and are made again if those have been replaced."""
     try:

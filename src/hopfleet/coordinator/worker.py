@@ -43,12 +43,14 @@ class _Started(NamedTuple):
     task: asyncio.Task[None]
 
 
-async def run_outpost(config: Config, children: ForkServer, tell: Callable[[Note], None]) -> None:
+async def serve_as_worker(
+    config: Config, children: ForkServer, tell: Callable[[Note], None]
+) -> None:
     assert config.worker
-    await _Outpost(config, config.worker, children).run(tell)
+    await _Worker(config, config.worker, children).run(tell)
 
 
-class _Outpost:
+class _Worker:
     def __init__(self, config: Config, me: Worker, children: ForkServer) -> None:
         self._config, self._me, self._children = config, me, children
         self._network, self._machine = config.network(), this_machine(me.cores)
