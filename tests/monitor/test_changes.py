@@ -73,6 +73,10 @@ FAILURES = {
     "loopbacks": (lambda: with_spare(A=Source.LOOPBACK, B=Source.LOOPBACK), "A B"),
     "egress before": (lambda: with_spare(A=Source.TO_DESTINATION), "A B"),
     "egress after": (lambda: with_spare(B=Source.TO_DESTINATION), "A B"),
+    "one of an egress router's parallel links": (
+        lambda: backbone().widen("core A B", 4).set("A", source=Source.TO_DESTINATION),
+        "A B",
+    ),
     "a parallel link": (lambda: backbone().widen("A B", 4), "A B"),
     "a standby beside it": (lambda: backbone().reroute("A B C", "A X C", FOR_GOOD_S), "A B"),
     "into a diamond": (diamond, "A p"),

@@ -57,12 +57,11 @@ class Loss:
     @property
     def is_bypassed(self) -> bool:
         """A flow still passes its near router, and is back on its path two hops later."""
-        router, rejoins = self.wires.baseline.router, [self.far, *self.wires.after(self.far)]
+        rejoins = [self.far, *self.wires.after(self.far)]
         return any(
             0 < back - start <= 2 + self.gap
             for each in self.courses
             for start in each.meets(self.near)
-            if router[each.ids[start]] == router[self.near]
             for end in rejoins
             if end in each.listed or end == self.far
             for back in each.meets(end)
@@ -70,19 +69,22 @@ class Loss:
 
     @property
     def may_be_crossed(self) -> bool:
-        """Its far end still answers, after what may be another address of its near router."""
-        baseline = self.wires.baseline
+        """Its far router still answers, after what may be its near one. Another address of the far
+        one shows another link, unless both are of egresses."""
+        wires, identity = self.wires, self.wires.baseline.identity
+        fars = {self.far}
+        if wires.ends_in_egress(self.wire):
+            met = {id for each in self.courses for id in each.ids.values()}
+            beside = met.intersection(wires.after(self.near))
+            fars |= {far for far in beside if wires.ends_in_egress(wires.into(far)[0])}
 
         def may_cross(course: Course, hop: int) -> bool:
             if (before := course.ids.get(hop - 1 - self.gap, NONE)) == NONE:
                 return not course.meets(self.near)
-            return bool(baseline.identity[before] == baseline.identity[self.near])
+            return bool(identity[before] == identity[self.near])
 
         return any(
-            may_cross(it, hop)
-            for it in self.courses
-            for hop, id in it.ids.items()
-            if id == self.far
+            may_cross(it, h) for it in self.courses for h, id in it.ids.items() if id in fars
         )
 
     def only_lacks_near(self, others: Sequence["Loss"]) -> bool:
