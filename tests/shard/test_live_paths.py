@@ -115,6 +115,6 @@ def test_routers_that_recur_behind_a_per_packet_balancer_are_no_loop(tmp_path, f
     drawing.set("pp", hashed=Hashed.PACKET).set("m", source=Source.LOOPBACK)
     network = drawing.network()
     asked = [[(0, network.target(0, n + 1))] for n in range(8)]
-    _, traces = trace_live(network, *asked, out=tmp_path)
-    assert len(traces) == 8
+    _, traces = trace_live(network, *asked, out=tmp_path, took=(took := []))
+    assert len(traces) == 8 and max(took) < 30, "none is walked twice"
     assert all(trace[-1].responder in (None, trace[-1].target) for trace in traces)

@@ -1,6 +1,5 @@
 """Commands against a running fleet."""
 
-import os
 import socket
 import time
 from pathlib import Path
@@ -37,7 +36,9 @@ def find_operator(
 
 def whoami() -> str:
     """Operators share a certificate, so the log has only their word for this."""
-    return f"{os.environ.get('USER') or os.getuid()}@{socket.gethostname()} with operator.pem"
+    import psutil
+
+    return f"{psutil.Process().username()}@{socket.gethostname()} with operator.pem"
 
 
 @app.command()

@@ -141,9 +141,14 @@ def _up_to_end(results: list[Result], trace: Trace) -> list[Result]:
 
 
 async def _stays_silent(turns: LiveTurns, flow: Flow, results: list[Result]) -> bool:
-    """The vantage hears now, but may not have when it asked. So each silent hop is asked again."""
+    """The vantage hears now, but may not have when it asked. So each silent hop is asked again.
+
+    A router that was met already shows nothing new, as on a balancer's longer branch, unless the
+    path goes on through the last hop.
+    """
     asked = [_ask(turns, flow, each.hop_limit) for each in results if not each.responder]
-    return not any([_sent(await each).responder for each in asked])
+    heard = [_sent(await each).responder for each in asked]
+    return {*heard} <= {each.responder for each in results} and not any(heard[-1:])
 
 
 async def _still_hears(turns: LiveTurns, flow: Flow, results: list[Result]) -> bool:
