@@ -1,5 +1,6 @@
 """Turn a sealed round's findings into a map directory."""
 
+import ctypes
 from collections.abc import Callable, Iterable
 from concurrent.futures import Executor, ThreadPoolExecutor
 from dataclasses import replace
@@ -53,6 +54,8 @@ STEPS_ASIDE = 4  # that run beside the main thread's, and may wait for the pool
 # Large tables that are read only through `AddressBook.columns`, in steps that use a single core.
 NUMBERED_AHEAD = "heads", "joins", "onward", "approaches", "crossings", "links", "identities"
 
+_M_ARENA_MAX = -8  # as in malloc.h
+
 
 def build(
     job: Job,
@@ -72,6 +75,8 @@ def build(
     """
     out_dir = out_dir.absolute()  # Arrow takes `a:b` for a URI
     out_dir.mkdir(parents=True, exist_ok=True)
+    # Or each thread would keep what it has freed, which adds up to gigabytes.
+    ctypes.CDLL(None).mallopt(_M_ARENA_MAX, 1)
     threads = min(MAX_THREADS, pa.cpu_count())
     with ThreadPoolExecutor(threads) as pool, ThreadPoolExecutor(STEPS_ASIDE) as aside:
         labelling = aside.submit(_labels, job)
@@ -100,9 +105,9 @@ def build(
         bare = replace(bare, bases=graded(bare))
         pa.default_memory_pool().release_unused()
 
-        def write_draft() -> dict[str, pa.Table]:
+        def write_draft(draft: ix.Index) -> dict[str, pa.Table]:
             ix.write_fleet(out_dir, job)
-            draft = replace(bare, delays=find_delays(bare, pool))
+            draft = replace(draft, delays=find_delays(draft, pool))
             ix.write_index(out_dir, draft, pool)
             write_limits(out_dir, found["limits"])
             tables = _write_tables(out_dir, draft, book, labels, cancelled)
@@ -117,7 +122,10 @@ def build(
             _write_interfaces(out_dir, interfaces, index.addresses.seen, owners)
             return write_checksums(out_dir, pool)
 
-        drafting, announcements = aside.submit(write_draft), Announcements(bare, job.origins)
+        drafting = aside.submit(write_draft, bare)
+        bare = replace(bare, replies=bare.replies.lean())
+        tally = replace(tally, replies=bare.replies)
+        announcements = Announcements(bare, job.origins)
         announced = aside.submit(lambda: announcements.of_interfaces)
         interfaces = _interfaces(with_listed_locals(bare.addresses, job.inventory), book, job)
         index = with_branches(bare, identity, pool)

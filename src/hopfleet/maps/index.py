@@ -208,6 +208,11 @@ class Replies:
     def take(self, rows: Array | slice) -> "Replies":
         return Replies(*(column[rows] for column in vars(self).values()))
 
+    def lean(self) -> "Replies":
+        """Without the memory for the columns that paths do not need. Those read as 0."""
+        zeros = np.broadcast_to(np.uint8(0), len(self.key))
+        return Replies(self.key, self.address, zeros, self.flow, zeros)
+
     def where(self, test: Callable[["Replies"], Array]) -> Array:
         """The rows that pass. Threads test a few at a time, since all would take gigabytes."""
 
@@ -459,7 +464,7 @@ class Company:
 @dataclass(frozen=True)
 class Cuts:
     """Links that a crowded balancer may leave out on the way to the node after their far end.
-    A map that has `Exits` leaves this table and the next empty."""
+    A map that has `Exits` leaves this table empty."""
 
     key: Array = field(default_factory=_no_rows)  # row of `Bundles`, node
 

@@ -39,6 +39,8 @@ from hopfleet.topology.ends import Basis
 MAX_LOOSE_BATCHES = 256
 LARGE_ROWS = 1 << 18  # in that many, which are then not worth copying
 ROWS_AT_ONCE = 4_000_000  # of a column of addresses, for one thread
+# The others are large, and serve only shards.
+CONCLUSIONS = SCHEMAS.keys() - {"hops", "repeats", "searched", "claimed", "crossed"}
 
 MOST_UNLISTED = 4  # addresses that alias probes may add to a listed router, or half of its own
 
@@ -48,7 +50,7 @@ class Collection:
 
     def __init__(self) -> None:
         self._joined = {name: [schema.empty_table()] for name, schema in SCHEMAS.items()}
-        self._loose: dict[str, list[pa.Table]] = {name: [] for name in SCHEMAS if name != "hops"}
+        self._loose: dict[str, list[pa.Table]] = {name: [] for name in CONCLUSIONS}
 
     def results(self, batches: Iterable[Findings]) -> Iterator[pa.Table]:
         for batch in _that_count(batches):
@@ -63,7 +65,7 @@ class Collection:
                 yield batch["hops"]
 
     def take(self) -> Findings:
-        """Every other table of SCHEMAS, with its rows in the order of the batches."""
+        """Every table of CONCLUSIONS, with its rows in the order of the batches."""
         return {
             name: pa.concat_tables(self._joined.pop(name) + self._loose.pop(name))
             for name in list(self._loose)
@@ -74,10 +76,12 @@ def _that_count(batches: Iterable[Findings]) -> Iterator[Findings]:
     """An earlier release's verdicts and results stand only in a round that has not been traced
     again. Its conclusions go first, as it may have divided the targets otherwise."""
     inherited, own = deque[Findings](), deque[Findings]()
-    for batch in map(dict, batches):
-        (inherited if "kept" in batch else own).append(batch)
-        if "hops" in batch and "kept" not in batch:
-            yield {"hops": batch.pop("hops")}
+    for batch in batches:
+        if "kept" in batch:
+            inherited.append(batch)
+        else:
+            own.append({name: batch[name] for name in batch.keys() & CONCLUSIONS})
+            yield {name: batch[name] for name in batch.keys() - CONCLUSIONS}
     is_traced_again = any(batch.get("afresh") for batch in inherited + own)
     while inherited:
         yield _superseded(inherited.popleft()) if is_traced_again else inherited.popleft()

@@ -11,9 +11,10 @@ import numpy as np
 
 from hopfleet.maps import index as ix
 from hopfleet.maps.arcs import near_of, rows_under
-from hopfleet.maps.arrays import Array, distinct, run_starts, search
+from hopfleet.maps.arrays import NONE, Array, distinct, find, run_starts, search
 from hopfleet.maps.building.branching.diamonds import Trees, surprise
-from hopfleet.maps.building.branching.steps import counted
+from hopfleet.maps.building.branching.nodes import heard_for
+from hopfleet.maps.building.branching.steps import added_up, counted
 
 LEAST_SURPRISE = 4.0  # in nats, had they missed a link. Each path makes several such tests
 
@@ -30,11 +31,25 @@ def find_exits(index: ix.Index, parts: list[Trees], taken: ix.Taken, pool: Execu
         owners, found = rows_under(ahead, search(trees.key, ix.pair_key(tree, near[link])))
         return counted(ix.pair_key(ix.low(ahead[found]), link[owners]), taken.flows[rows[owners]])
 
-    used, flows = counted(*map(np.concatenate, zip(*pool.map(among, parts), strict=True)))
-    key = ix.pair_key(near[ix.low(used)], ix.high(used))  # a node's links are numbered in a row
-    starts = run_starts(key)
-    width = np.diff(starts, append=len(key))
-    are_all = surprise(np.add.reduceat(flows, starts), width, 1) >= LEAST_SURPRISE
-    rows = np.flatnonzero(are_all.repeat(width))
-    rows = rows[key[rows].argsort(kind="stable")]
-    return ix.Exits(key[rows], ix.low(used[rows]).astype(np.int32))
+    def whole(used: Array, flows: Array) -> Array:
+        key = ix.pair_key(near[ix.low(used)], ix.high(used))  # a node's links are numbered in a row
+        starts = run_starts(key)
+        width = np.diff(starts, append=len(key))
+        are_all = surprise(np.add.reduceat(flows, starts), width, 1) >= LEAST_SURPRISE
+        return np.stack([key, ix.low(used)]).compress(are_all.repeat(width), axis=1)
+
+    key, link = np.hstack([whole(*each) for each in added_up(pool.map(among, parts))])
+    order = key.argsort(kind="stable")
+    return ix.Exits(key[order], link[order].astype(np.int32))
+
+
+def find_unused(index: ix.Index, taken: ix.Taken) -> ix.Unused:
+    """The same test within one tree, since what passes for one node ahead may be two routers."""
+    arc = ix.high(index.bundles.key)
+    crossed, flows = counted(ix.pair_key(ix.high(taken.key), arc[ix.low(taken.key)]), taken.flows)
+    others = np.bincount(arc)[ix.low(crossed)] - 1
+    crossed = crossed[(others > 0) & (surprise(flows, others, 1) >= LEAST_SURPRISE)]
+    owners, links = rows_under(index.bundles.key, ix.low(crossed))
+    tree, address = ix.high(crossed[owners]), ix.low(index.bundles.key[links])
+    heard = heard_for(index, np.bincount(address, minlength=len(index.nodes.node)) > 0)
+    return ix.Unused(ix.pair_key(tree, links)[find(heard, ix.pair_key(tree, address)) == NONE])

@@ -12,7 +12,7 @@ from hopfleet.maps.arcs import find_arcs, find_entrances
 from hopfleet.maps.arrays import Array
 from hopfleet.maps.building.branching.crowding import find_company
 from hopfleet.maps.building.branching.diamonds import Trees, find_diamonds
-from hopfleet.maps.building.branching.exits import find_exits
+from hopfleet.maps.building.branching.exits import find_exits, find_unused
 from hopfleet.maps.building.branching.faces import find_faces
 from hopfleet.maps.building.branching.mending import mend
 from hopfleet.maps.building.branching.nodes import find_nodes
@@ -55,8 +55,9 @@ def with_branches(index: ix.Index, identity: Array, pool: Executor) -> ix.Index:
     steps, flows = find_steps(index, taken, with_twin_ends(index, ends), pool)
     index = turn_off(mend(replace(index, steps=steps), flows))
     company, wavering = pool.submit(find_company, index, taken), pool.submit(find_wavering, index)
+    unused = pool.submit(find_unused, index, taken)
     parts = list(pool.map(partial(Trees, index, flows), *tree_ranges(steps.key)))
     forks, leads = find_diamonds(index, parts, pool)
     index = replace(index, forks=forks, leads=leads, exits=find_exits(index, parts, taken, pool))
-    index = replace(index, responders=responders.result())
+    index = replace(index, responders=responders.result(), unused=unused.result())
     return replace(index, company=company.result(), wavering=wavering.result())

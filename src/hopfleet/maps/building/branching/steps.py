@@ -1,6 +1,7 @@
 """The arcs that flows toward each tree took. Routing follows the destination, so these serve every
 vantage that gets to their near end."""
 
+from collections.abc import Iterable, Iterator
 from concurrent.futures import Executor
 from functools import partial
 
@@ -9,10 +10,21 @@ import numpy as np
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.arcs import arcs_between, gap_of, near_of, rows_at, rows_under
-from hopfleet.maps.arrays import NONE, Array, distinct, find, hashed, in_order, joined, run_starts
+from hopfleet.maps.arrays import (
+    NONE,
+    Array,
+    distinct,
+    find,
+    hashed,
+    in_order,
+    in_threads,
+    joined,
+    run_starts,
+)
 from hopfleet.maps.building.branching.nodes import heard_for
 
 STEPS_PER_TASK = 1 << 18
+_DRAWN_EVERY = 1 << 10
 
 
 def last_hops(index: ix.Index) -> Array:
@@ -48,8 +60,7 @@ def find_taken(index: ix.Index, pool: Executor) -> ix.Taken:
         for trees in _servings(index.prefixes.tree)
         for part in pool.map(partial(_taken, index, named, circling, trees), slices)
     ]
-    taken, flows = map(np.concatenate, zip(*parts, strict=True))
-    return ix.Taken(*counted(taken, flows))
+    return ix.Taken(*map(np.concatenate, zip(*added_up(parts), strict=True)))
 
 
 def _named_links(index: ix.Index) -> Array:
@@ -137,6 +148,16 @@ def counted(key: Array, flows: Array) -> tuple[Array, Array]:
     order = in_order(key)
     starts = run_starts(key[order])
     return key[order[starts]], np.add.reduceat(flows[order], starts)
+
+
+def added_up(parts: Iterable[tuple[Array, ...]]) -> Iterator[tuple[Array, Array]]:
+    """Several results of `counted` as one, in ranges that part no high half."""
+    keys, flows = zip(*parts, strict=True)
+    drawn = np.sort(np.concatenate([key[::_DRAWN_EVERY] for key in keys]))
+    cuts = distinct(drawn[:: STEPS_PER_TASK // _DRAWN_EVERY + 1] >> 32 << 32)[1:]
+    bounds = [key.searchsorted(cuts) for key in keys]
+    ranges = (zip(*map(np.split, column, bounds), strict=True) for column in (keys, flows))
+    return in_threads(lambda *columns: counted(*map(np.concatenate, columns)), *ranges)
 
 
 def tree_ranges(first: Array, *others: Array) -> list[list[slice]]:
