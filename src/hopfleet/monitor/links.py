@@ -23,7 +23,7 @@ from hopfleet.monitor.wires import Wires
 
 PERIOD_S, BUSY_PERIOD_S = 55.0, 15.0
 BUSIEST, BUSY_SHARE = 0.1, 0.01  # of the wires, and of all paths: either makes a wire busy
-MOST_CHECKS = 256  # at once
+MOST_CHECKS = 128  # at once
 FIRST_WITNESSES, TRACED = 2, 3  # of a wire's flows: those asked ahead of the rest, and traced
 RESTORED_AT_ONCE = 20
 NEW_FLOWS = 6  # that look for a wire which its own have left
@@ -64,19 +64,24 @@ class Links:
         it.period_s[:] = np.tile(np.where(self._is_favoured(), BUSY_PERIOD_S, PERIOD_S), 2)
         it.spot[:] = np.tile(wires.first, 2)
         it.spot["hop"][len(wires) :] -= 1 + wires.gap
-        is_watched = wires.first["hop"] > 0
+        self._is_watched = is_watched = wires.first["hop"] > 0
         it.begin(np.flatnonzero(np.append(is_watched, is_watched & wires.needs_near)))
 
-    async def sweep(self, wires: Iterable[int], since: float) -> list[Loss]:
+    async def sweep(self, wires: Iterable[int], since: float, in_turn: bool = False) -> list[Loss]:
         """Check those that have not been crossed `since`, and return the lost ones."""
         wires = list(wires)
-        due = [each for each in wires if each not in self._lost and self._normal_at(each) < since]
-        prober, tight = self._prober, self._wires.baseline.is_tight
-        checks, until = {wire: self._check(wire) for wire in due}, prober.now + MOST_WAIT_S
+        prober, tight, now = self._prober, self._wires.baseline.is_tight, self._prober.now
+        checks = {
+            it: prober.tasks.spawn(self._check_in_turn(it, now))
+            if in_turn
+            else self._check(it, now)
+            for it in wires
+            if self._is_in_doubt(it, since)
+        }
         for wire, check in checks.items():
             if not (tight[self._wires.near[wire]] or tight[self._wires.far[wire]]):
                 await check
-            while not check.done and prober.now < until:
+            while not check.done and prober.now < now + MOST_WAIT_S:
                 await prober.sleep(TICK_S)
         return [self._lost[each] for each in wires if each in self._lost]
 
@@ -93,32 +98,39 @@ class Links:
         return float(min(map(self.sentinels.normal_at.item, self._rows(wire))))
 
     def _alarm(self, row: int) -> None:
-        if (wire := row % len(self._wires)) not in self._lost:
-            self._check(wire)
+        self._prober.tasks.spawn(self._check_in_turn(row % len(self._wires), self._prober.now))
 
-    def _check(self, wire: int) -> Task[None]:
-        async def check(seen_at: float) -> None:
-            await self._turnstile.enter(-int(1e9 * self._share[wire]))
+    async def _check_in_turn(self, wire: int, since: float) -> None:
+        """A failure raises thousands of alarms, and is the busiest wire among them."""
+        await self._turnstile.enter(-int(1e9 * self._share[wire]))
+        if self._is_in_doubt(wire, since):
+            await self._check(wire, since)
+        elif wire not in self._lost:
+            self.sentinels.begin(np.array(self._rows(wire)))
+        self._turnstile.leave()
+
+    def _is_in_doubt(self, wire: int, since: float) -> bool:
+        return wire not in self._lost and self._normal_at(wire) < since and self._is_watched[wire]
+
+    def _check(self, wire: int, seen_at: float) -> Task[None]:
+        async def check() -> None:
             loss = await self._examine(wire, seen_at)
-            self._turnstile.leave()
             del self._checks[wire]
-            if loss:
-                self._lost[wire] = loss
-                self.sentinels.due[self._rows(wire)] = math.inf
-                loss.explained = self._prober.tasks.spawn(self._blame.explain(loss))
-                self._prober.tasks.spawn(self._follow(loss))
-            elif self._wires.first["hop"][wire]:
-                self.sentinels.begin(np.array(self._rows(wire)))
+            if loss is None:
+                return self.sentinels.begin(np.array(self._rows(wire)))
+            self._lost[wire], self.sentinels.due[self._rows(wire)] = loss, math.inf
+            loss.explained = self._prober.tasks.spawn(self._blame.explain(loss))
+            self._prober.tasks.spawn(self._follow(loss))
 
         if wire not in self._checks:
-            self._checks[wire] = self._prober.tasks.spawn(check(self._prober.now))
+            self._checks[wire] = self._prober.tasks.spawn(check())
         return self._checks[wire]
 
     async def _examine(self, wire: int, seen_at: float) -> Loss | None:
         """Look ever harder for a flow that crosses it, which becomes its sentinel."""
         wires, asker, crossings, began = self._wires, self._asker, self._crossings, self._prober.now
         own, far = self.sentinels.spot_of(wire), wires.baseline.address(wires.far.item(wire))
-        if not own.hop or await crossings.among(wire, asker.present([own])):
+        if await crossings.among(wire, asker.present([own])):
             self.sentinels.normal_at[self._rows(wire)] = began
             return None
         standing = asker.present([own, *self._standing(wire)])

@@ -18,7 +18,7 @@ from hopfleet.monitor.samples import Samples
 from hopfleet.monitor.sentinels import Gate, Sentinels
 from hopfleet.planner.probing import Unsent
 
-MOST_INQUIRIES = 64  # that send probes at once
+MOST_INQUIRIES = 24  # that send probes at once
 
 
 class Routes:
@@ -81,7 +81,7 @@ class Routes:
             return
         self._held.add(origin)
         try:
-            losses = await self._links.sweep(course.wires.on(course.listed), seen_at)
+            losses = await self._links.sweep(course.wires.on(course.listed), seen_at, in_turn=True)
             await self._prober.until(seen_at + CONVERGENCE_S)
             for explained in filter(None, [each.explained for each in losses]):
                 await explained
@@ -102,9 +102,10 @@ class Routes:
         """Its course, if that has changed in a way that is not known yet."""
         await self._turnstile.enter(0)
         try:
-            if expected in await self._asker.repeat(spot, expected, 2):
-                return None
             failure = self._links.failures.across(self._gate.baseline.listed(spot), seen_at)
+            is_spared = failure and len(self._examined) > MOST_INQUIRIES  # as likely explained
+            if is_spared or expected in await self._asker.repeat(spot, expected, 2):
+                return None
             course = await self._asker.trace(spot)
         finally:
             self._turnstile.leave()
