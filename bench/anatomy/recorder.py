@@ -58,9 +58,10 @@ STEPS = {
     "Twofold._look": "proofs",
     "Twofold._try": "proofs",
     "Aliasing.ask": "alias probes",
+    "Passages._prove_all": "passages",
     "Origin.place": "placing",
 }
-POLLS_FOR_BLOCKS = {"Survey._sample"}
+POLLS_FOR_BLOCKS = {"Survey._run_sample", "Survey._serve_absentees"}
 BIN_S = 10
 
 
@@ -111,6 +112,7 @@ class Recorder:
         self.at_last_hop = Counter()  # by bin
         self.queues = Queues()
         self.latest = {}  # each dispatcher's chain
+        self.placed = {}  # and that of its latest block
         self._task, self._chain, self._label, self._sent = None, None, "-", "-"
         self._watch_tasks()
         self._watch_sleeps()
@@ -118,9 +120,12 @@ class Recorder:
         self._watch_network()
 
     def chains(self):
-        """What each shard has waited for."""
+        """What each shard's last block has waited for."""
         shards = [post.holder.shard for post in self.fleet.shards]
-        return [s._tracing.chain if s._tracing.done else self.latest.get(s.prober) for s in shards]
+        return [
+            (self.placed if s._tracing.done else {}).get(s.prober) or self.latest.get(s.prober)
+            for s in shards
+        ]
 
     def _chain_here(self):
         return self._task.chain if self._task else self._chain
@@ -191,6 +196,11 @@ class Recorder:
         async def _(count, origin):
             await count(origin)
             origin.cause = self._chain_here()
+
+        @wrap(Origin, "place")
+        async def _(place, origin):
+            await place(origin)
+            self.placed[origin._tracer.prober] = self._chain_here()
 
     def _watch_probes(self):
         dispatcher.Request = Request

@@ -31,7 +31,7 @@ def critical_path(chain, end_s, asns):
         phases[-1]["ended"] = at = wait.ended
         phases[-1]["causes"].update(causes)
         phases[-1]["asns"][int(asns[wait.prefix]) if 0 <= wait.prefix < len(asns) else 0] += 1
-    by_step["end"]["alias grace, saving"] = end_s - at
+    by_step["end"]["last checks"] = end_s - at
     return {"waits": len(waits), "steps": by_step, "phases": phases}
 
 

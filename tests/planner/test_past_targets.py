@@ -44,25 +44,19 @@ def hold_targets(monkeypatch, network, holders):
         ("core a# own#", Fate.UNREACHABLE, "tcp"),
         ("core a# own#", Fate.LATE_UNREACHABLE, "udp"),
         ("core a# own#", Fate.LOOP, "udp"),
-        pytest.param(
-            "core fork# a# own#",
-            Fate.DARK,
-            "udp",
-            marks=known_issue("a router as target, behind uneven branches"),
-        ),
         ("core a#|b# own#", Fate.DARK, "udp"),
         ("core a# own# c# d# e# f#", Fate.DARK, "udp"),
     ],
 )
 def test_the_router_gets_its_links_and_the_estimate_holds(
-    tmp_path, monkeypatch, chain, fate, protocol
+    tmp_path, monkeypatch, chain, fate, protocol, seed=0
 ):
     drawing = Drawing().sites(chain, SITES, TARGETS, [fate])
     for site in range(SITES * ("fork" in chain)):
         drawing.link(f"fork{site} long{site} a{site}")
     network = drawing.network()
     hold_targets(monkeypatch, network, set(drawing.routers("own#")))
-    run = simulate(network, network.job(settings=Settings(protocol=protocol)), tmp_path)
+    run = simulate(network, network.job(settings=Settings(protocol=protocol)), tmp_path, seed=seed)
     map_ = Map(run.map_dir)
 
     addresses, links = packed(map_.index.addresses.address), map_.index.links
@@ -82,3 +76,12 @@ def test_the_router_gets_its_links_and_the_estimate_holds(
         assert all(hop.addresses for hop in route.hops)
     ends = pq.read_table(tmp_path / "destinations.parquet")["last_hop"].to_pylist()
     assert {drawing.names[network.router_of(parse(end))][0] for end in ends} <= {"a", "b"}
+
+
+@known_issue("a router as target, behind uneven branches")
+def test_so_it_does_behind_uneven_branches(tmp_path):
+    """About half of the rounds fail."""
+    for seed in range(12):
+        with pytest.MonkeyPatch.context() as patch:
+            case = tmp_path / str(seed), patch, "core fork# a# own#", Fate.DARK, "udp", seed
+            test_the_router_gets_its_links_and_the_estimate_holds(*case)

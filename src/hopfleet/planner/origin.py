@@ -112,9 +112,9 @@ class Origin:
         """Put each prefix in a tree for its class and last hop, as the census finds it."""
         while not self._census.done or self._fresh or self._batches or self._moves:
             self._take_ends()
-            is_idle = self._work.is_idle and all(each.own.written.done for each in self.routes)
-            if is_idle and self._is_traced:
-                self._look_around()
+            joined = self._unexplored.keys() & self._joined.keys() if self._is_traced else set()
+            if 2 * len(joined) > len(self._unexplored):
+                self._look_around(sorted(joined))
             await self._tracer.prober.sleep(TICK_S)
         self._is_traced = True
         self._take_ends()
@@ -126,13 +126,12 @@ class Origin:
         for prefix in chain(*self._waiting.values()):  # each leads a tree, and so can lead no other
             if prefix not in self._joined:
                 self._tracer.prober.note("members", prefix, prefix)
-        self._look_around()
+        self._look_around(list(self._unexplored))
 
-    def _look_around(self) -> None:
+    def _look_around(self, prefixes: list[int]) -> None:
         """For links that no tree has. It begins while the census still waits out outages, or its
         own silences would have to wait them out afterwards."""
-        ends, self._unexplored = self._unexplored, {}
-        if ends:
+        if ends := {prefix: self._unexplored.pop(prefix) for prefix in prefixes}:
             note_ends(self._tracer, ends, rank := self._destination.rank)
             self._tracer.pairings.start(look_past_targets(self._tracer, ends, rank))
             self._crew.leads.follow(ends)

@@ -29,6 +29,7 @@ from hopfleet.planner.census.views import Views
 SCOUTS = 4  # prefixes that find a block's path length, before the others begin
 FAR = 2  # hops past the likely start, for a first probe; most long looks would ask that one anyway
 GROWTH = 2  # more descents under way for each that has ended
+BORNE_OUT = 4  # ends that one counts for, if it is as far away as in the last map
 FIRST_ROOM, MORE_ROOM = 24, 0.5  # for a vantage's probes on the way down, and for each end
 QUEUED_S = 20.0  # twice what a descent takes; more at once would only queue longer
 
@@ -150,9 +151,11 @@ class Cohorts:
 
     def _take_first(self, descent: Descent, row: int, sight: Sight | None, sent: float) -> None:
         has_queued = self._descents.clock - self._times[row, 0] > QUEUED_S
-        width = max(self._window.width + (-0.5 if has_queued else GROWTH), constants.FIRST_PREFIXES)
-        self._window.width = min(width, constants.BULK_WINDOW)
-        self._paces[descent.view].room += MORE_ROOM
+        is_foreseen = descent.is_recalled and sight and sight.top == descent.guess[1]
+        weight = BORNE_OUT if is_foreseen else 1
+        width = self._window.width + (-0.5 if has_queued else GROWTH * weight)
+        self._window.width = min(max(width, constants.FIRST_PREFIXES), constants.BULK_WINDOW)
+        self._paces[descent.view].room += MORE_ROOM * weight
         if self._views.hands > 1 and not self._is_dealt:
             for each in self._known.values():
                 each.comes_down &= not each.pace
