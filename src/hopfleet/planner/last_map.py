@@ -11,8 +11,10 @@ from hopfleet.core.findings import Ending
 from hopfleet.core.job import Job
 from hopfleet.maps.arrays import NONE, inverse, packed
 from hopfleet.maps.index import NO_ENDING
+from hopfleet.maps.inference import walk
 from hopfleet.maps.reader import Map
 from hopfleet.topology.ends import End
+from hopfleet.topology.trace import LONGEST_PATH
 
 
 class LastMap:
@@ -39,6 +41,15 @@ class LastMap:
         if vantage == NONE or ending >= Ending.NO_REPLY:
             return None
         return End(Ending(ending), self.addresses[last_hop], old.hop.item(row), vantage)
+
+    def length(self, vantage: int, prefix: int) -> int:
+        """Of a pair's path, in hops. 0 if that was not known."""
+        pair = self.vantages[vantage : vantage + 1], self.prefixes[prefix : prefix + 1]
+        if not len(pair[0]) or NONE in (pair[0].item(), pair[1].item()):
+            return 0
+        cells = walk.walk(self.map.index, *pair)[0].tolist()
+        hops: int = len(cells) - cells.count(walk.END)
+        return hops * (walk.UNKNOWN not in cells and hops < LONGEST_PATH)
 
     def loops(self, prefix: int) -> bool:
         row = self.prefixes.item(prefix)

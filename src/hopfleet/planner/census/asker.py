@@ -12,6 +12,7 @@ from hopfleet.core.job import Job
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Future, Tasks, Turnstile
 from hopfleet.planner import constants
+from hopfleet.planner.allowance import LEAST_LOAD_S
 from hopfleet.planner.census.pool import Pool
 from hopfleet.planner.census.trace import Trace
 from hopfleet.planner.census.vantages import Vantages
@@ -76,12 +77,18 @@ class Context:
     def last_end(self, prefix: int) -> End | None:
         return self.last.end(prefix) if self.last else None
 
+    def last_length(self, vantage: int, prefix: int) -> int:
+        return self.last.length(vantage, prefix) if self.last else 0
+
     def spares_second_opinion(self, last_hop: Address, ways_in: set[Address]) -> bool:
         """Unless those that answer in its place would then need longer than it does."""
         rate, pool = self.prober.learned_rate, self._second_opinions
         if not (is_identity(last_hop) and pool.spares(last_hop, unless_cool=not rate(last_hop))):
             return False
         most = pool.counts[self.router(last_hop)]
+        load_s = self.prober.load_s
+        if load_s(last_hop) <= LEAST_LOAD_S:
+            return all(load_s(each) <= load_s(last_hop) for each in ways_in)
         has_room = (not rate(k) and self.stood_in[self.router(k)] < most for k in ways_in)
         return bool(rate(last_hop)) or all(has_room)
 

@@ -333,5 +333,8 @@ class Inquiry:
 
     def _likely_end(self, view: View, first: Opinion | None) -> End | None:
         if first:
-            return self._precedents.counterparts.get((first.address, view.vantage))
+            if other := self._precedents.counterparts.get((first.address, view.vantage)):
+                return other
+            hop = self._context.last_length(view.vantage, self._prefix)
+            return first.end._replace(hop=hop) if hop else None
         return self._last if self._last and self._last.vantage == view.vantage else None

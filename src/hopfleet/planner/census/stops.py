@@ -344,6 +344,7 @@ class Stops:
                 hop = (view.start or max(round(self._context.usual_start), end.hop + 1)) - 1
                 if (longer := self._longer[view.vantage, end.vantage]).counts:
                     hop = min(hop, max(end.hop + longer.longest, 1))
+                hop = self._context.last_length(view.vantage, prefix) or hop
                 await view.approach(
                     trace, end._replace(hop=hop), is_late=end.ending is Ending.UNREACHABLE
                 )
