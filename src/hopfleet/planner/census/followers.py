@@ -142,6 +142,9 @@ class Followers:
             self._state[rows := np.flatnonzero(is_due)] = _ASKED
             for row, number in zip(rows.tolist(), self._model[rows].tolist(), strict=True):
                 prefix, (model, rival) = self._prefixes[row], self._models[number]
+                if model.opinion.view.is_shunned and model.opinion.trace.is_open():
+                    self._owner.retrace(prefix, [])  # in place of its second look
+                    continue
                 key = number, self._second_looks.spares(prefix, model.repeat)
                 if key not in known:
                     known[key] = self._second_look(model, rival, is_spared=key[1])
