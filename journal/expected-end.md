@@ -33,3 +33,10 @@ Up to 15% of these rounds came after every block was done, so progress keeps a t
 Measured rounds cost about 600 probes a prefix at 300 prefixes, 100 at 3,000, 54 at 100,000 and 50 at 2 million. That is a fixed part and about 50 for each target.
 The time outside the hottest router's budget is waiting, which does not add up over targets. For the case above this gives 11.7 million probes.
 It was not checked against a round of that size. The constant must follow the planner's cost.
+
+## The last round's course
+
+Its length alone said nothing of a round that is behind, and counted its pauses. The manifest now has the time of each twentieth of the probes, with gaps cut to a minute.
+The end is now plus what the last round still took from as many probes. Within 3% of them the clock decides, since a tail has almost none: interpolating there put a 500 s round's end 105 s early.
+
+Scaling by this round's pace was left out, as one pause would then multiply the rest. The rule has unit tests only, and was not compared with real rounds.

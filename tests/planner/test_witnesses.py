@@ -11,6 +11,8 @@ from hopfleet.core.job import Prefix
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Filter
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
+from hopfleet.planner import constants
+from hopfleet.planner.census.stops import Stops
 from tests.planner.test_census import count_right, findings
 from tests.support.census import Count
 from tests.support.known import known_issue
@@ -125,3 +127,18 @@ def test_a_successor_takes_no_stop_for_settled_whatever_was_blocked_since(filter
     count = Count(network, replace(job, blocklist=tuple(space)), saved=ends_at_a_stop(drawing))
     assert not count.wrong()
     assert count.unfinished() == dict.fromkeys(range(blocked), Ending.BLOCKED)
+
+
+def test_a_witness_that_drops_out_is_replaced_and_no_other_is_owed(monkeypatch):
+    hear, heard = Stops._hear, set()
+
+    async def first_leaves(self, view, *args):
+        if not heard:
+            self._context.prober.alive.remove(view.vantage)
+        heard.add(view.vantage)
+        return await hear(self, view, *args)
+
+    monkeypatch.setattr(Stops, "_hear", first_leaves)
+    count = count_right(Drawing(100).sites("core agg edge", 1, 4))
+    assert len(heard) == 1 + constants.MOST_OPINIONS
+    assert not count.census.appeals.awaited
