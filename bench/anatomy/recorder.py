@@ -28,8 +28,8 @@ STEPS = {
     "Loops.follow": "census loops",
     "WaysIn.clearest": "census loops",
     "Block._find_twin": "census twins",
-    "Rerouting.find_changes": "rerouting check",
-    "Rechecks.read": "rechecks",
+    "Rerouting.find_displaced": "rerouting check",
+    "Rechecks._read": "rechecks",
     "Rechecks.finish": "rechecks",
     "Vantages._check": "outage checks",
     "Meanings.settle": "meanings",
@@ -58,7 +58,7 @@ STEPS = {
     "Twofold._look": "proofs",
     "Twofold._try": "proofs",
     "Aliasing.ask": "alias probes",
-    "Passages._prove_all": "passages",
+    "Passages._resend_all": "passages",
     "Origin.place": "placing",
 }
 POLLS_FOR_BLOCKS = {"Survey._run_sample", "Survey._serve_absentees"}
@@ -148,7 +148,7 @@ class Recorder:
         def _(spawn, *args):
             task = spawn(*args)
             task.label, task.chain = self._label_here(), self._chain_here()
-            if getattr(task.work, "__qualname__", "") == "Rechecks.read":  # a batch starts it
+            if getattr(task.work, "__qualname__", "") == "Rechecks._read":  # a batch starts it
                 task.chain = next((v for k, v in self.latest.items() if k.tasks is args[0]), None)
             return task
 
