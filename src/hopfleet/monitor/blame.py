@@ -65,6 +65,8 @@ class Blame:
     async def _judge(self, loss: Loss) -> bool:
         if self._failures.absorb(loss) or not await self._looks_like_a_failure(loss):
             return True
+        if not loss.is_the_end and await self._has_working_twin(loss):
+            return True
         crossing = await self._crossings.search(loss.wire, loss.pairs, loss.paths)
         if crossing or not await self._is_still_lost(loss):
             self._acquit(loss, crossing)
@@ -90,6 +92,14 @@ class Blame:
             return is_transit and min(origins) > 0  # without ASes, they may all be one
         others = await asker.traces(asker.from_elsewhere(loss.spots[0], OTHER_WAYS))
         return not all(each.falls_short for each in others)
+
+    async def _has_working_twin(self, loss: Loss) -> bool:
+        """One link is several wires if its near router's aliases are not confirmed."""
+        wires, identity = loss.wires, loss.wires.baseline.identity
+        twins = [
+            it for it in wires.into(loss.far) if identity[wires.near[it]] == identity[loss.near]
+        ]
+        return len(await self._sweep(twins, loss.first_seen)) < len(twins)
 
     async def _is_still_lost(self, loss: Loss) -> bool:
         """A silence counts only between two signs that its vantage hears."""
