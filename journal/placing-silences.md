@@ -54,3 +54,29 @@ A prefix in the wrong routing class gets its neighbours' silences, and so does a
 Only a probe for each such pair would tell.
 
 An inferred hop's support is no forecast of its error. Wrong hops were 1.3% of those with the scope `prefix`, 0.5% with `tree` and 0.6% with `other_trees`.
+
+## A probe past the end
+
+A partial `meridian` map had 2 false silences. In both, a tail left its base early, so the true path was four or two hops shorter than the listed one.
+A search had asked the silent hop and the next, and both probes had gone past the end. The base's results placed the silence, and the pair's unanswered probe seemed to prove it.
+
+| a silence at such a probe stands | false, on that map | cost |
+|---|--:|---|
+| if any results place it, as before | 2 | |
+| only if the pair's own replies come up to it | not run | 0.05 points on `small`, but drawn networks lost whole paths to the sample's and membership's lone probes |
+| or if its tree's results place it, and no listed router went unheard too; taken | 0 | less |
+
+A whole cold round then had none either, among all pairs with an unanswered probe. A lone probe toward a prefix in the wrong class could still make one.
+
+On 150,000 random pairs of the partial map:
+
+| silences | on the spine's hop | untrue | on another hop | untrue |
+|---|--:|--:|--:|--:|
+| met or placed | 39,390 | 0 | 4,193 | 0 |
+| neither | 3,904 | 17 | 379 | 4 |
+
+The last kind is now `unknown`, for at most 0.25 points. If its branch is false, the spine still supplies two right neighbours, as once on a `small` network.
+Preferring the spine's hop would save those points, but [was worse before](bugs/silences-shifted-by-a-detour.md). Doubting all that are not placed would cost 1.5 to 2.8 points, and miss 97%.
+In the whole round, 29 silences in 200,000 paths were untrue, and none lay between two right hops.
+
+Two needless doubts went. A tail's inferred step into a silence counts if flows toward its base took it, which gave up to 0.5 points. A silent gateway is never in doubt, which gave one map 1.6.

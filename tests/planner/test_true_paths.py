@@ -75,3 +75,13 @@ def test_a_path_to_a_loop_does_not_end_at_an_egress_on_the_way(tmp_path, seed):
     drawing.sites("core out far agg# edge#", 2, targets=2, fates=[Fate.LOOP])
     drawing.set("out", source=Source.TO_DESTINATION)
     assert play(drawing, tmp_path, seed).score.paths.accuracy.share == 1
+
+
+@pytest.mark.parametrize("seed", [0, 2])
+def test_no_tree_leads_from_an_address_to_itself(tmp_path, seed):
+    """Behind uneven per-packet branches, one address answers a flow at two hops in a row."""
+    drawing = Drawing(4, seed=seed).link("core join a b c d").link("core side join")
+    drawing.sites("d agg# edge#", 10, targets=3).set("core", hashed=Hashed.PACKET)
+    play(drawing.set("join", source=Source.LOOPBACK), tmp_path, seed)
+    steps = Map(tmp_path).findings("onward").to_pylist()
+    assert steps and not [step for step in steps if step["near"] == step["far"]]

@@ -206,7 +206,7 @@ class Replies:
         return self.key[rows] & 0xFF
 
     def take(self, rows: Array | slice) -> "Replies":
-        return Replies(*(column[rows] for column in vars(self).values()))
+        return Replies(*(each[rows] if len(each) else each for each in vars(self).values()))
 
     def lean(self) -> "Replies":
         """Without the memory for the columns that paths do not need. Those read as 0."""

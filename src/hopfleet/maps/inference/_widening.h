@@ -44,11 +44,11 @@ static bool plant(Growth *g, const Cells *cells) {
 
 static Id width_of(const Index *ix, Id arc) { return count_of(under(&ix->bundles_key, arc)); }
 
-/* Whether many flows toward the tree, or its base too, left the arc's node, and none by it. */
-static bool is_shunned(const Pair *p, Id arc, bool with_base) {
+/* Whether many flows toward the tree, or it and its base, left the arc's node, and none by it. */
+static bool is_shunned(const Pair *p, Id arc) {
     const Index *ix = p->ix;
     Id flows = 0, widest = 1, trees[] = {p->tree, p->base};
-    for (int n = 0; n <= with_base && ix->steps_flows.length; n++) {
+    for (int n = 0; n < 2 && ix->steps_flows.length; n++) {
         Id width = 0;
         ROWS(row, rows_at(&ix->steps_key, KEY(trees[n], near_of(ix, arc)))) {
             if (!at(&ix->steps_measured, row)) continue;
@@ -57,8 +57,10 @@ static bool is_shunned(const Pair *p, Id arc, bool with_base) {
             width += width_of(ix, at(&ix->steps_arc, row));
         }
         widest = Py_MAX(widest, width);
+        if (flows > 1 && (flows - 1) * log1p((double)width_of(ix, arc) / widest) >= VETO)
+            return true;
     }
-    return flows > 1 && (flows - 1) * log1p((double)width_of(ix, arc) / widest) >= VETO;
+    return false;
 }
 
 /* Whether the flows of all trees keep off a link, on their way to one of the spine's next nodes. */
@@ -98,7 +100,7 @@ static void add_measured(Growth *g, Id tree, int row, List *taken) {
         Id arc = at(&ix->steps_arc, step);
         if (arc == NONE && tree == g->p->tree) push(&g->ends, g->nodes.at[row - 1]);
         if (arc == NONE || !at(&ix->steps_measured, step)) continue;
-        if (tree == g->p->tree || !is_shunned(g->p, arc, false)) push(taken, KEY(arc, row));
+        if (tree == g->p->tree || !is_shunned(g->p, arc)) push(taken, KEY(arc, row));
     }
 }
 
@@ -220,7 +222,7 @@ static bool grow(Growth *g, const Cells *spine) {
         if (!g->is_refuted[row]) add_twins(g, g->arc[row], row, &twins);
     for (;; twins = rejoin(g), moves.count = 0) {
         EACH(twin, twins)
-            if (!has_arc(g, HIGH(twin)) && !is_shunned(g->p, HIGH(twin), true) &&
+            if (!has_arc(g, HIGH(twin)) && !is_shunned(g->p, HIGH(twin)) &&
                 !is_barred(g, HIGH(twin), LOW(twin)))
                 push(&moves, twin);
         if (!moves.count) return true;
