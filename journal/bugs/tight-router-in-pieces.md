@@ -10,4 +10,5 @@ Each drained the bucket for the others, so no bucket explained one's misses, or 
 | A router that misses a third of its probes gets the commonest limit | 1 of 40 |
 | The first and the third together, which is kept | 0 of 40 |
 
-This has not run on `field` or `rough`, where it may give a limit to a router behind a per-packet balancer.
+An outage of some seconds then gave the commonest limit to a router that had just answered five times as fast. One that has outrun a limit no longer gets it (`tests/budget/test_learned_limits.py`).
+A slow one behind a per-packet balancer still may. `field` 3323 had 1 false limit after 700 s.
