@@ -33,3 +33,8 @@ They are now joined as they come. On a tiny network, with a start made to last 1
 
 The streams' samples die with the keeper, so all begin again at one router's rate. On `medium` in virtual time, 34,000 probes a second fell to about 100,
 doubled each second up to 10,000, and were back at 29,000 after 25 s. Samples could be passed to the second keeper, but that was not tried.
+
+## A warm start
+
+A full-size warm round waited 46 s for its keeper, which made a router for each of the last map's 900,000 addresses. It now makes those that have ties, and any other when it is first met.
+The start takes 15.5 s of CPU, against 34.9. Half of the rest is the identifier, settling the last map's ties.

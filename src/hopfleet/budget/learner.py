@@ -246,7 +246,8 @@ class Learner:
         self._limits[limits.address] = limits
         if not limits.standing:
             del self._limits[limits.address]
-        self._routers.is_wary = len(self._limits) > TIGHT_SHARE * len(self._routers.by_identity)
+        known = len(self._routers.by_identity) + len(self._routers.unmet)
+        self._routers.is_wary = len(self._limits) > TIGHT_SHARE * known
         for kind in Kind:
             if (limit := limits.standing.get(kind)) != self._told.get((limits.address, kind)):
                 self._tell(limits.address, kind, limit)

@@ -91,6 +91,9 @@ class Routers(dict[Address, Interface]):
         self._other_side: dict[Address, Address] = {}  # of each such identity that is divided
         self.on_identified: Callable[[Iterable[Router]], None] = lambda _: None
         self._shadows: dict[Address, Interface] = {}
+        # The last round's replies of interfaces not yet met. Making them all takes many seconds.
+        self.unmet: dict[Address, int] = {}
+        self._remembered_at = now
         self.revise(job)
 
     def __missing__(self, address: Address) -> Interface:
@@ -98,9 +101,18 @@ class Routers(dict[Address, Interface]):
             return self._shadows.get(address) or self._new_shadow(address)
         interface = self[address] = Interface()
         interface.address = address
-        self._join(interface, self._router(address))
-        self._block_sizes[address[:BLOCK_BYTES]] += 1
-        self._regroup([interface.router])
+        self._join(interface, router := self._router(address))
+        if replies := self.unmet.pop(address, 0):
+            router.remembered += replies
+            router.is_located |= router.remembered >= LOCATED_REPLIES
+            router.known_since = self._remembered_at
+        else:
+            self._block_sizes[address[:BLOCK_BYTES]] += 1
+        if len(router.addresses) > 1 or address in self._hosts:
+            self._regroup([router])
+        else:
+            self._share_accounts(router)
+            self.review(router)
         return interface
 
     def _new_shadow(self, address: Address) -> Interface:
@@ -195,11 +207,15 @@ class Routers(dict[Address, Interface]):
 
     def remember(self, replies: Mapping[Address, int], aliases: Iterable[Address] = ()) -> None:
         """The last round's. What it confirmed as `aliases` starts at its full share."""
-        for address, count in replies.items():
-            self[address].router.remembered += count
+        met = [each for each in replies if each in self or each in self.by_identity]
+        for address in met:
+            self[address].router.remembered += replies[address]
+        self.unmet = {address: n for address, n in replies.items() if n and address not in self}
+        self._block_sizes.update(address[:BLOCK_BYTES] for address in self.unmet)
+        aliases = list(aliases)
         for router, tied in Counter(self[address].router for address in aliases).items():
             router.was_whole = 2 * tied > max(len(router.addresses), 2)
-        self._resume(replies)
+        self._resume(met + aliases)
 
     def credit(self, replies: Mapping[Address, int]) -> None:
         """Count replies that came before this calendar's time."""
@@ -356,7 +372,7 @@ class Routers(dict[Address, Interface]):
 
     def is_most(self, block: bytes) -> bool:
         """Whether most of the network is numbered from it."""
-        return 2 * self._block_sizes[block] > len(self)
+        return 2 * self._block_sizes[block] > len(self) + len(self.unmet)
 
     def _newcomers(self, block: bytes) -> Interface:
         if block not in self._blocks:
