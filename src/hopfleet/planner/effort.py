@@ -21,7 +21,6 @@ STRETCH_WORTH, LIKELIER = 64, 8
 STRETCH_THRIFT = 1.5  # the power of the price, as other trees' flows pass a hot router anyway
 FAMILIAR = 4  # times the flows that an arc needs, at which a new stretch is worth a quarter
 PATH_WORTH = 1 / 8  # for each prefix whose paths would all list the branch
-RECALL_WORTH = 8  # the same, of a branch that the tree had in the last map
 NEAR_END = 6  # hops
 CARE = 10  # times the worth and the patience, while the routers have replies to spare
 

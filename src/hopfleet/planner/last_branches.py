@@ -3,8 +3,8 @@
 from contextlib import suppress
 
 from hopfleet.core.addresses import Address
-from hopfleet.planner import constants
-from hopfleet.planner.graph import Interface, Node
+from hopfleet.planner import constants, effort
+from hopfleet.planner.graph import Interface, Node, key_of
 from hopfleet.planner.last_graph import OldArc
 from hopfleet.planner.probing import Flow, Footprint, Unsent
 from hopfleet.planner.stepping import step_from, take
@@ -16,6 +16,7 @@ STEP = "branch"
 # Flows, as multiples of those that one hit takes. Some pass the router by, and the rest together
 # miss about one branch in a hundred.
 WAVES = 1, 1, 2, 4
+WORTH = 8  # replies of an idle router, for each prefix whose paths would all list the branch
 
 
 def lacking(tree: Tree, node: Node) -> list[OldArc]:
@@ -23,12 +24,19 @@ def lacking(tree: Tree, node: Node) -> list[OldArc]:
     return tree.last.lacking(node, filter(tree.is_measured, arcs)) if tree.last and arcs else []
 
 
-async def find_branches(tracer: Tracer, tree: Tree, at: Interface) -> None:
-    """Send flows through a router until it has all its next hops again."""
+async def find_branches(
+    tracer: Tracer, tree: Tree, at: Interface, stretch: int, prefixes: float
+) -> None:
+    """Send flows through a router until it has all its next hops again. It begins `stretch`, and
+    the paths of so many `prefixes` pass it."""
+    tree.refresh()
+    is_first = _claim(tracer, tree, at.node, stretch)
     waves, most = iter(WAVES), 0
     while True:
         tree.refresh()
         if not (wanted := lacking(tree, node := at.node)):
+            return
+        if not (is_first or _is_worth_it(tracer, tree, node, prefixes)):
             return
         if len(wanted) < most:
             waves = iter(WAVES)
@@ -44,6 +52,33 @@ async def find_branches(tracer: Tracer, tree: Tree, at: Interface) -> None:
             _try(tracer, tree, tracer.flow(tree, vantage), at, hop)
             for vantage, hop in places[:flows]
         )
+
+
+def _claim(tracer: Tracer, tree: Tree, node: Node, stretch: int) -> bool:
+    """One tree in the fleet looks for a link that is missing. One finds each fork, so that the map
+    can lend it to the others, unless the sides are one router's egresses."""
+    is_dear = any(tracer.price(far.node) >= constants.DEAR for far in _next_hops(tree, node))
+    keys = []
+    for arc in lacking(tree, node):
+        if not (arc.link and arc.link.far.node.is_egress):
+            name = node.key if is_dear or not arc.link else stretch
+            keys.append(tracer.claim(name, key_of(arc.fars[0])))
+    tracer.begin_searches([*filter(None, keys)])
+    return any(keys)
+
+
+def _is_worth_it(tracer: Tracer, tree: Tree, node: Node, prefixes: float) -> bool:
+    fars = _next_hops(tree, node)
+    if not any(arc.link for arc in lacking(tree, node)):
+        return False
+    price = max([tracer.price(far.node) for far in fars]) ** effort.STRETCH_THRIFT
+    has_room = all(tracer.may_search(far.address) for far in fars)
+    return has_room and WORTH * prefixes > max(price, node.price)
+
+
+def _next_hops(tree: Tree, node: Node) -> list[Interface]:
+    known = [arc.links[0].far for arc in tree.next.get(node, ()) if arc.far.before]
+    return known + [arc.link.far for arc in lacking(tree, node) if arc.link]
 
 
 async def _try(tracer: Tracer, tree: Tree, flow: Flow, at: Interface, hop: int) -> None:

@@ -14,7 +14,6 @@ from hopfleet.planner import constants, effort
 from hopfleet.planner.effort import Aim, flows_due, stopping_point, width
 from hopfleet.planner.graph import THE_TARGET, Arc, Interface, Node, key_of
 from hopfleet.planner.last_branches import find_branches, lacking
-from hopfleet.planner.last_graph import OldArc
 from hopfleet.planner.pairing import bundles, likely_links
 from hopfleet.planner.probing import Flow, Unsent
 from hopfleet.planner.proving import router_of
@@ -200,11 +199,10 @@ class Search:
                 continue
             own, stretch = self._keys(arc)
             is_known = self._recall(arc, own, stretch)
-            if node not in self._revisited and (branches := lacking(tree, node)):
+            if node not in self._revisited and lacking(tree, node):
                 self._revisited.add(node)
                 passers = each * tree.passing(node, passing).bit_count()
-                if self._is_worth_finding(branches, arc, passers, claimed):
-                    self._group.start(self._revisit(arc.links[0].near))
+                self._group.start(self._revisit(arc.links[0].near, stretch, passers))
             is_new = own not in searched and arc.flows < stopping_point(len(arc.interfaces))
             if is_known or not (is_new or tree.is_particular(node) or self._has_room(node)):
                 continue  # many trees pass here, and none should wait for it
@@ -242,20 +240,9 @@ class Search:
                 arc.near.searches += 1
         return is_known
 
-    async def _revisit(self, at: Interface) -> None:
-        await find_branches(self._tracer, self._tree, at)
+    async def _revisit(self, at: Interface, stretch: int, prefixes: float) -> None:
+        await find_branches(self._tracer, self._tree, at, stretch, prefixes)
         self._enrol()
-
-    def _is_worth_finding(
-        self, lacking: list[OldArc], arc: Arc, prefixes: float, claimed: list[int]
-    ) -> bool:
-        """Each fork is found again by one tree, so that the map can lend it to the others."""
-        price = max([arc.far.price, *(k.link.far.node.price for k in lacking if k.link)])
-        name = self._keys(arc)[price < constants.DEAR]
-        keys = [key for k in lacking if (key := self._tracer.claim(name, key_of(k.fars[0])))]
-        claimed += keys
-        worth = effort.RECALL_WORTH * prefixes * any(each.link for each in lacking)
-        return bool(keys) or worth > max(price**effort.STRETCH_THRIFT, arc.near.price)
 
     def _start(self, tally: _Tally, *, is_served: bool) -> None:
         if not tally.is_running:
