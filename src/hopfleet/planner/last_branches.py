@@ -56,11 +56,11 @@ async def find_branches(
 
 def _claim(tracer: Tracer, tree: Tree, node: Node, stretch: int) -> bool:
     """One tree in the fleet looks for a link that is missing. One finds each fork, so that the map
-    can lend it to the others, unless the sides are one router's egresses."""
+    can lend it to the others, unless the sides are a hot router's egresses."""
     is_dear = any(tracer.price(far.node) >= constants.DEAR for far in _next_hops(tree, node))
     keys = []
     for arc in lacking(tree, node):
-        if not (arc.link and arc.link.far.node.is_egress):
+        if not (is_dear and arc.link and arc.link.far.node.is_egress):
             name = node.key if is_dear or not arc.link else stretch
             keys.append(tracer.claim(name, key_of(arc.fars[0])))
     tracer.begin_searches([*filter(None, keys)])

@@ -4,8 +4,8 @@ These results count like any others: where other routers answer now, their link 
 another answer to the very same probe shows `diff` a reroute.
 """
 
-import math
 from collections import defaultdict, deque
+from collections.abc import Callable, Sized
 from contextlib import suppress
 from dataclasses import replace
 from itertools import pairwise
@@ -14,16 +14,19 @@ import numpy as np
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.job import Job
-from hopfleet.maps.arrays import NONE, Array, first_rows, hashed, packed
+from hopfleet.core.tasks import Future, Task, Turnstile
+from hopfleet.maps.arrays import NONE, Array, distinct, first_rows, hashed, packed
+from hopfleet.maps.building.branching.nodes import egresses
+from hopfleet.maps.index import Index
 from hopfleet.planner.graph import Interface
 from hopfleet.planner.last_map import LastMap
 from hopfleet.planner.probing import Flow, Unsent
 from hopfleet.planner.tracer import Tracer
 
-FLOWS_AT_ONCE = 1_000  # in a shard; each has some 30 probes waiting
-# Trees begin once a while has brought only a trickle of the last map's links, and this shard has at
-# most a share of its own left. Those wait at a few slow routers.
-WHILE_S, TRICKLE, LEFT = 3, 0.005, 0.2
+# In a shard; each has some 30 probes waiting. One that waits long at a hot router makes room.
+FLOWS_AT_ONCE, PATIENCE_S = 400, 10.0
+MOST = 0.85  # of the links or aliases, which are waited for; the rest are at a few slow routers
+CALM_S = 10  # without a new one, after which the others are taken to be gone
 
 
 class Passages:
@@ -37,8 +40,10 @@ class Passages:
         is_own &= last.new_vantages[table.vantage] != NONE
         for ends in table.near, table.far:  # only a walk finds out that one stands for two hops
             is_own &= ~np.isin(ends, index.stand_ins.shown)
-        self._rows = np.flatnonzero(is_own)
-        self._left = len(self._rows)
+        is_first = _first_ways(index)
+        self._first, self._further = (np.flatnonzero(is_own & k) for k in (is_first, ~is_first))
+        self._links = int(is_first.sum())  # in all shards
+        self._gate = Turnstile(tracer.tasks, FLOWS_AT_ONCE)
         # Only a link from an address ties it to its router. If that needed no proof, it has no
         # flow, so the one into the address goes a hop further.
         links = index.links.take((index.links.doubt == 0) & (index.links.gap == 0))
@@ -49,13 +54,17 @@ class Passages:
     async def prove(self) -> None:
         """Returns when most are proved, in all shards. The rest go on as `Tracer.pairings`."""
         tracer, proven = self._tracer, self._tracer.proving.proven
-        tracer.pairings.start(self._resend_all())
-        for vantage in range(len(tracer.graph.vantages) if self._prefixes else 0):
-            tracer.pairings.start(self._meet_gateway(vantage))
-        counts, trickle = deque([-math.inf], WHILE_S + 1), TRICKLE * len(self._table.hop)
-        while len(proven) - counts[0] > trickle or self._left > LEFT * len(self._rows):
-            await tracer.prober.sleep(1)
-            counts.append(len(proven))
+        sent = tracer.tasks.spawn(self._resend_all(self._first))
+        tracer.pairings.start(self._resend_further(sent))
+        vantages = range(len(tracer.graph.vantages) if self._prefixes else 0)
+        await tracer.tasks.gather(map(self._meet_gateway, vantages))  # by when probes flow
+        await self._until(lambda: len(proven) >= MOST * self._links, proven)
+
+    async def _until(self, is_enough: Callable[[], bool], growing: Sized) -> None:
+        sizes = deque([-1], CALM_S)
+        while not is_enough() and len(growing) > sizes[0]:
+            sizes.append(len(growing))
+            await self._tracer.prober.sleep(1)
 
     async def _meet_gateway(self, vantage: int) -> None:
         """No link leads to it, so each shard must see for itself where a vantage's paths start."""
@@ -65,13 +74,24 @@ class Passages:
             if gateway := await tracer.ask(flow, 1, (), "gateway", ("vantage", vantage)):
                 graph.link(graph.vantages[vantage], gateway, ())
 
-    async def _resend_all(self) -> None:
-        """A link by a further way into its router goes last, as it needs no proof of its own once
-        the aliases are confirmed."""
-        table, router = self._table, self._last.map.index.addresses.router
-        is_first = np.isin(self._rows, first_rows(hashed(router[table.near], table.far, table.gap)))
-        flows = self._by_flow(self._rows[is_first]) + self._by_flow(self._rows[~is_first])
-        await self._tracer.tasks.each(flows, self._resend, min(len(flows), FLOWS_AT_ONCE))
+    async def _resend_further(self, after: Task[None]) -> None:
+        """They need little or no proof once this round has confirmed their routers' aliases."""
+        await after
+        names, aliased = self._last.addresses, self._tracer.proving.aliased
+        router = self._last.map.index.addresses.router
+        ids = distinct(np.append(self._table.near[self._further], self._table.far[self._further]))
+        due = [names[id] for id in ids[router[ids] != ids].tolist()]
+        await self._until(lambda: sum(k in aliased for k in due) >= MOST * len(due), aliased)
+        await self._resend_all(self._further)
+
+    async def _resend_all(self, rows: Array) -> None:
+        """Returns when the last has begun."""
+        tracer, tasks = self._tracer, self._tracer.tasks
+        for flow in self._by_flow(rows):
+            await self._gate.enter(0)
+            tasks.after(over := Future[None](), self._gate.leave)
+            tasks.after(tracer.prober.sleep(PATIENCE_S), tasks.resolve, over, None)
+            tracer.pairings.start(self._resend(flow, over))
 
     def _by_flow(self, rows: Array) -> list[list[int]]:
         """In random order. One flow's repeats at a router serve its links in and out."""
@@ -81,7 +101,7 @@ class Passages:
             flows[tuple(name)].append(row)
         return self._tracer.random.sample([*flows.values()], len(flows))
 
-    async def _resend(self, rows: list[int]) -> None:
+    async def _resend(self, rows: list[int], over: Future[None]) -> None:
         gather, expected = self._tracer.tasks.gather, self._expected(rows)
         if flow := self._flow(rows[0]):
             hops = sorted(expected)
@@ -89,7 +109,7 @@ class Passages:
             flow.recalled = False
             ends = [(hop, reply) for hop, reply in zip(hops, met, strict=True) if reply]
             await gather(self._link(flow, *near, *far) for near, far in pairwise(ends))
-        self._left -= len(rows)
+        self._tracer.tasks.resolve(over, None)
 
     def _expected(self, rows: list[int]) -> dict[int, Address | None]:
         """By hop. A predecessor may have proved some links already."""
@@ -130,3 +150,15 @@ class Passages:
         loops = self._last.map.index.prefixes.loops(self._last.prefixes[flow.prefix])
         if await tracer.proving.prove(flow, hop, far_hop) and not loops:
             tracer.graph.link(near, far, (None,) * len(between))
+
+
+def _first_ways(index: Index) -> Array:
+    """By passage. The others only pair further ways into a router, or out of one that answers from
+    its egress, with a link that these have."""
+    table, router = index.passages, index.addresses.router
+    far = np.where(np.isin(table.far, egresses(index)), router[table.far], table.far)
+    is_first = np.zeros(len(far), bool)
+    is_first[first_rows(hashed(router[table.near], far, table.gap))] = True
+    rest = np.flatnonzero(~np.isin(table.far, table.far[is_first]))
+    is_first[rest[np.unique(table.far[rest], return_index=True)[1]]] = True
+    return is_first

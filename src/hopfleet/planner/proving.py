@@ -1,7 +1,7 @@
 """The extra probes that let `topology` accept or doubt a pair of hops."""
 
 from collections import Counter, OrderedDict
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from copy import copy
 from dataclasses import dataclass, field, replace
 from functools import cache
@@ -206,6 +206,11 @@ class Proving:
         """Take `links` rows that another shard or a predecessor has saved."""
         for near, far, gap, per_packet in rows:
             (self._add_doubted if per_packet else self._add_proven)((near, far, gap))
+
+    @property
+    def aliased(self) -> Collection[Address]:
+        """The addresses whose router is known."""
+        return self._routers
 
     def follow_aliases(self, rows: Sequence[Row]) -> None:
         for address, _, alias in rows:
