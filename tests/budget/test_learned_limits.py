@@ -1,6 +1,7 @@
 """The calendar asks routers that behave in set ways, and learns a limit only from a bucket."""
 
 from collections import defaultdict
+from itertools import count
 from random import Random
 
 import pytest
@@ -221,3 +222,26 @@ def test_the_commonest_limit_does_not_oust_one_that_explains_the_misses(kind):
 
 def test_an_outage_gives_the_commonest_limit_to_no_router_that_has_outrun_it():
     assert not ask(45, lambda at, *_: not 30 < at < 40, among_tight_routers(Kind.TOTAL, 10))
+
+
+@pytest.mark.parametrize("limited_routers", [1, 2])
+def test_one_lossy_vantages_waves_teach_no_limit_that_a_few_routers_have(limited_routers):
+    """It is behind a per-packet balancer, and the only one to ask many probes at once."""
+    counter, random, numbers = new_counter(), Random(0), count()
+    counter.calendar.credit({bytes([32, 1]) + n.to_bytes(14): 1 for n in range(2_000)})
+    counter.calendar.learner.restore(
+        (address(200 + n), Kind.TOTAL, 40, 0) for n in range(limited_routers)
+    )
+    vantages = {}
+    for tick in range(600):
+        counter.now += 0.1
+        due = sorted((at, n) for n, at in counter.slots.items() if at < counter.now - 0.5)
+        lost = {n for _, n in due if counter.slots.pop(n) and vantages[n] and random.random() < 0.5}
+        asking = [1] * 80 if tick % 300 == 250 else [0] * (tick % 2)
+        vantages |= (new := dict(zip(numbers, asking, strict=False)))
+        counter.book(
+            [(n, vantage, *claim(n, [(ROUTER, 1.0)])[2:]) for n, vantage in new.items()],
+            answers=[(n, ROUTER, vantages[n], False) for _, n in due if n not in lost],
+            misses=[(ROUTER, at, 1, False, True) for at, n in due if n in lost],
+        )
+        assert not counter.calendar.routers[ROUTER].router.limits

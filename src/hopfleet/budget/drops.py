@@ -160,6 +160,7 @@ def _crowded_out(probes: Probes, missed: Mask, since: float, rates: Reals) -> fl
     """No replay fits a bucket that other people drain too. This is the highest of the rates that
     the router has never outrun, and at half of which it hardly misses."""
     at, is_known = probes["at"], probes["at"] >= since
+    is_known &= np.isin(probes["vantage"], probes["vantage"][missed])  # loss may be one vantage's
     in_last_second = np.arange(len(at)) - at.searchsorted(at - 1)
     for rate in sorted(rates.tolist(), reverse=True):
         is_crowded = in_last_second > rate / 2

@@ -132,12 +132,12 @@ class Learner:
             self._learn(own, router.limits.on_trial)  # it has failed, whatever the cause
 
     def _as_others(self, router: Router) -> dict[Kind, float]:
-        """The commonest limit, for one that goes on missing without it. While its other pieces
-        drain the bucket, none explains its own misses."""
+        """The commonest limit, where limits are common, for one that goes on missing without it.
+        While its other pieces drain the bucket, none explains its own misses."""
         counts = self._common.most_common()
         common = [rate for (kind, rate), n in counts if n > 1 and kind is Kind.TOTAL]
         rate = router.limits.rates.get(Kind.TOTAL, np.inf) if router.limits else np.inf
-        if router.name or not common or rate <= common[0]:
+        if router.name or not (self._routers.is_wary and common) or rate <= common[0]:
             return {}
         missed = sorted(at for _, at, _, _, is_sure in self._misses.of(router.addresses) if is_sure)
         if len(missed) < UNEXPLAINED:
