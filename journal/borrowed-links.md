@@ -54,3 +54,6 @@ A tail borrows its base's branches too, so its own flows may refute those. That 
 A whole cold `meridian` round had 97.0% of its paths right and 90.7% of its branches, on the audit's 10,000 pairs. With its branches worked out again it has 97.6 and 92.4, on 20,000 others.
 Of the rest, 1.1 points are steps that a walk inferred
 and that no flow toward the tree contradicts, 0.5 are true silences in doubt, and 0.4 are borrowed branches. Only probes can mend the first.
+
+Links miss their gate about as often as paths did. A real demo, seed 61002, had 98.6%: a bundle of 15 lay behind a fork that only one vantage passes toward one tree, and its five flows there all took the other side.
+`plain` 106 and `operators` 114 had 98.7%, from a few unmet forks and an egress that was not paired with one way in. None of this is mended.

@@ -54,7 +54,10 @@ STEPS_ASIDE = 4  # that run beside the main thread's, and may wait for the pool
 # Large tables that are read only through `AddressBook.columns`, in steps that use a single core.
 NUMBERED_AHEAD = "heads", "joins", "onward", "approaches", "crossings", "links", "identities"
 
-_M_ARENA_MAX = -8  # as in malloc.h
+# Threads keep about 4 GB that they have freed. Handing it back costs 40% more CPU, so that is done
+# only from this many results on. See journal/streaming-builder.md.
+THRIFTY_FROM = 150_000_000
+_M_MMAP_THRESHOLD = -3  # as in malloc.h
 
 
 def build(
@@ -75,14 +78,14 @@ def build(
     """
     out_dir = out_dir.absolute()  # Arrow takes `a:b` for a URI
     out_dir.mkdir(parents=True, exist_ok=True)
-    # Or each thread would keep what it has freed, which adds up to gigabytes.
-    ctypes.CDLL(None).mallopt(_M_ARENA_MAX, 1)
     threads = min(MAX_THREADS, pa.cpu_count())
     with ThreadPoolExecutor(threads) as pool, ThreadPoolExecutor(STEPS_ASIDE) as aside:
         labelling = aside.submit(_labels, job)
         with TemporaryFile(dir=out_dir) as file:
             collection = compact.Collection()
             selection = Selection(collection.results(batches), job, Spill(file))
+            if selection.probes.sum() >= THRIFTY_FROM:
+                ctypes.CDLL(None).mallopt(_M_MMAP_THRESHOLD, 1 << 20)
             found, labels = collection.take(), labelling.result()
             book = AddressBook(found, selection.responders, job, pool)
             numbered = aside.map(book.columns, [found.pop(name) for name in NUMBERED_AHEAD])
