@@ -2,7 +2,8 @@
 
 import math
 from collections import Counter
-from collections.abc import Callable, Collection
+from collections.abc import Collection
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -32,10 +33,16 @@ ANSWER = np.dtype(
     [*_COLUMNS, ("wait_s", "f2"), ("is_of_end", "?"), ("key", "u4"), ("responder", "i4")]
 )
 _CENSUS = pa.array(["census", "check", "twin"])  # steps that add nothing to a written tree
-_MEETING = np.dtype([("prefix", "u4"), ("vantage", "u2"), ("responder", "i4")])
+_PAIR = np.dtype([("prefix", "u4"), ("vantage", "u2")])
 _NO_ROWS = np.zeros(0, ANSWER)
 
 QUIET_S = 3.0  # without an answer, after which a tree's last flows have ended
+
+
+class Gains(NamedTuple):
+    trees: dict[int, Array]  # the answers that are new to each
+    members: dict[int, Array]  # those toward the other prefixes, by class
+    has_more: bool  # some tree is not yet quiet
 
 
 class Answers:
@@ -44,7 +51,7 @@ class Answers:
     def __init__(self, job: Job, addresses: AddressIds, ledger: Ledger) -> None:
         self._job, self._addresses, self._ledger = job, addresses, ledger
         self._loose = [_NO_ROWS]  # toward prefixes that are still at work
-        self._met = [np.zeros(0, _MEETING)]  # all that is kept of members'
+        self._pairs = [np.zeros(0, _PAIR)]  # all that is kept of members'
         self.trees: dict[int, Array] = {}  # toward the prefixes that lead them, in order of time
         self.revisions: Counter[int] = Counter()  # by tree: how often some were withdrawn
         self.first_heard: dict[int, float] = {}  # by interface
@@ -82,18 +89,15 @@ class Answers:
         new, old = map(self._addresses.id, (address, than))
         return self.first_heard.get(new, math.inf) > self.heard[old]
 
-    def file(self, is_done: Array, now: float) -> tuple[dict[int, Array], bool]:
-        """Add those toward written trees to them. Returns what each has gained, and whether any is
-        not yet quiet. A prefix that `is_done` will lead no further tree."""
+    def file(self, is_done: Array, now: float) -> Gains:
+        """Add those toward written trees to them. A prefix that `is_done` will lead no other."""
         loose = np.concatenate(self._loose)
         leads, has_ended = self._ledger.is_written[loose["prefix"]], is_done[loose["prefix"]]
-        self._loose, gains = [loose[~leads & ~has_ended]], {}
-        self._met.append(
-            loose[leads | has_ended][["prefix", "vantage", "responder"]].astype(_MEETING)
-        )
-        led = loose[leads][loose["prefix"][leads].argsort(kind="stable")]
-        for rows in np.split(led, run_starts(led["prefix"]))[1:]:
-            known = self.of(tree := int(rows["prefix"][0]))
+        self._loose, members = [loose[~leads & ~has_ended]], loose[~leads & has_ended]
+        self._pairs.append(loose[leads | has_ended][["prefix", "vantage"]].astype(_PAIR))
+        gains = {}
+        for tree, rows in _grouped(loose[leads], loose["prefix"][leads]).items():
+            known = self.of(tree)
             gained = rows[~rows["is_of_end"] & ~np.isin(_places(rows), _places(known))]
             if gained["time"].max(initial=0) > now - QUIET_S:
                 self._loose.append(rows)
@@ -101,7 +105,8 @@ class Answers:
             self.trees[tree] = _in_time(np.append(known, rows))
             if len(gained):
                 gains[tree] = gained
-        return gains, len(self._loose) > 1
+        by_class = _grouped(members, self._ledger.classes(members["prefix"]))
+        return Gains(gains, by_class, len(self._loose) > 1)
 
     def of(self, tree: int) -> Array:
         return self.trees.get(tree, _NO_ROWS)
@@ -118,18 +123,8 @@ class Answers:
         for tree in self.trees.keys() & prefixes.tolist():
             self.trees[tree] = self.trees[tree][~is_old(self.trees[tree])]
             self.revisions[tree] += 1
-        return self._pairs(is_old)
-
-    def members_that_met(self, interfaces: list[int]) -> list[tuple[int, int]]:
-        """Each with the vantage that did."""
-        leads = self._ledger.is_written
-        return self._pairs(
-            lambda met: np.isin(met["responder"], interfaces) & ~leads[met["prefix"]]
-        )
-
-    def _pairs(self, is_wanted: Callable[[Array], Array]) -> list[tuple[int, int]]:
-        self._met = [met := np.concatenate(self._met)]
-        return sorted(set(met[is_wanted(met)][["prefix", "vantage"]].tolist()))
+        self._pairs = [pairs := np.concatenate(self._pairs)]
+        return sorted(set(pairs[is_old(pairs)].tolist()))
 
     def probes(self, rows: Array) -> list[Sent]:
         """Like the sample, they test the map and stay out of it: a tree whose route has changed
@@ -140,6 +135,12 @@ class Answers:
             probe = vantage, prefix, Purpose.SAMPLE, method, target, key & 0xFFFF, hop
             probes.append(Sent(*probe, self._addresses[responder], time, wait_s))
         return probes
+
+
+def _grouped(rows: Array, keys: Array) -> dict[int, Array]:
+    order = keys.argsort(kind="stable")
+    starts = run_starts(keys[order])
+    return dict(zip(keys[order[starts]].tolist(), np.split(rows[order], starts)[1:], strict=True))
 
 
 def _places(rows: Array) -> Array:

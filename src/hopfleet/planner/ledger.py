@@ -92,6 +92,10 @@ class Ledger:
         bases: Array = self._bases[self._trees[prefixes]]
         return bases
 
+    def members(self, tree: int) -> Array:
+        """Of its class."""
+        return np.flatnonzero(self._bases[self._trees] == tree)
+
     def with_dependants(self, prefixes: Collection[int], among: Array) -> Array:
         """These, and the members of their trees and of those trees' tails."""
         leaders = np.stack([among, self._trees[among], self.classes(among)])

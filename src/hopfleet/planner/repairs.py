@@ -68,6 +68,14 @@ class Repairs:
         elif vantages := vantages - self._main.census.vantages.bad:
             self._rerouted[tree] |= vantages
 
+    def set_aside(self, tree: int) -> None:
+        """Its members' own results. They keep their ends, and have their trees' paths."""
+        members, watched = self._ledger.members(tree), set(self._job.watched)
+        members = np.setdiff1d(members[~self._ledger.is_written[members]], [*self._ledger.outdated])
+        for prefix, vantage in self.answers.withdraw(members, range(len(self._job.vantages))):
+            if (vantage, prefix) not in watched:
+                self._prober.note("rerouted", prefix, vantage, self._ledger.last_id)
+
     def awaits(self, tree: int) -> bool:
         """Whether a repair of it is due."""
         base, outdated = self._ledger.base(tree), self._ledger.outdated
@@ -77,8 +85,9 @@ class Repairs:
     def advance(self) -> bool:
         """Start the checks and repairs that are due. The ledger and the answers must be up to date.
         Whether any is under way, or still to come."""
-        gains, has_more = self.answers.file(self._is_done, self._prober.now)
+        gains, members, has_more = self.answers.file(self._is_done, self._prober.now)
         self._rerouting.check(gains)
+        self._rerouting.check_members(members)
         outdated = self._retraceable(self._ledger.outdated)
         due = (self._blocks[k] for k in (*outdated, *self._rerouted) if self._is_done[k])
         if (blocks := {block[0]: block for block in due}) and not self._is_catching_up:
@@ -94,13 +103,8 @@ class Repairs:
         self._is_catching_up = False
 
     async def find_displaced(self) -> None:
-        """A member that has met one may have done so before its tree was traced, or after."""
-        prober, watched = self._prober, set(self._job.watched)
-        for each in (displaced := await self._rerouting.find_displaced(self._identities)):
-            prober.note("displaced", prober.addresses[each])
-        for prefix, vantage in self.answers.members_that_met(displaced):
-            if (vantage, prefix) not in watched:
-                prober.note("rerouted", prefix, vantage, self._ledger.last_id)
+        for each in await self._rerouting.find_displaced(self._identities):
+            self._prober.note("displaced", self._prober.addresses[each])
 
     def identify(self, identities: Mapping[Address, Address]) -> None:
         self._identities |= identities

@@ -31,6 +31,8 @@ class Repairer(Protocol):
 
     def walk_again(self, tree: int, vantages: set[int]) -> None: ...
 
+    def set_aside(self, tree: int) -> None: ...
+
     def awaits(self, tree: int) -> bool: ...
 
 
@@ -57,6 +59,16 @@ class Rerouting:
             rows = _firsts(self._answers.of(tree), "responder")
             drawn = self._draw(rows, max(DRAWN, int(DRAWN_SHARE * len(gained))))
             self._examine(tree, np.append(self._suspects(tree, self._changes), drawn))
+
+    def check_members(self, by_class: dict[int, Array]) -> None:
+        """A path also lists its own pair's answers, which may be older than its tree, or newer."""
+
+        async def check(tree: int, rows: Array) -> None:
+            if await self._first_moved(self._draw(_firsts(rows, "responder"), DRAWN)) is not None:
+                self._repairer.set_aside(tree)
+
+        for each in by_class.items():
+            self.work.start(check(*each))
 
     async def find_displaced(self, identities: Mapping[Address, Address]) -> list[int]:
         """A router's links are lent from tree to tree. So one that has been silent since another
@@ -110,7 +122,7 @@ class Rerouting:
         revision = self._answers.revisions[tree]
 
         async def examine() -> None:
-            moved = await self._first_moved(rows[np.isin(rows["vantage"], self._prober.alive)])
+            moved = await self._first_moved(rows)
             if moved is not None and revision == self._answers.revisions[tree]:
                 await self._delimit(tree, moved)
 
@@ -120,6 +132,7 @@ class Rerouting:
     async def _first_moved(self, rows: Array) -> Array | None:
         """They go 1, 2, 4, since after a change they may all land on one router."""
         answers, departures = self._answers, self._departures
+        rows = rows[np.isin(rows["vantage"], self._prober.alive)]
         for wave in np.split(rows, 2 ** np.arange(1, len(rows).bit_length()) - 1):
             began, probes = self._prober.now, answers.probes(wave)
             for row, result in enumerate(await self._tasks.gather(map(departures.find, probes))):
