@@ -18,7 +18,7 @@ def has_left(tracer):
     hops.add(flow.vantage, flow.prefix, flow.purpose, result)
     [sent] = sent_in(hops.table())
     other = prober.run(departures.find(sent))
-    return other is not None and prober.run(departures.is_steady(sent, other))
+    return other is not None and prober.run(departures.has_left(sent, other))
 
 
 def finds_change(later, wavering=""):
@@ -50,3 +50,7 @@ def test_a_balancer_that_deals_its_flows_anew_is_none():
     prober.run(tracer.ask(tracer.flow(tree, 0), 2, (), "span"))
     salt.append(1)
     assert not has_left(tracer)
+
+
+def test_a_second_change_does_not_hide_the_first():
+    assert finds_change(["new"] * 22 + ["newer"] * 500)

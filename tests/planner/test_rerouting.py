@@ -141,7 +141,8 @@ def test_a_change_on_one_vantages_way_has_only_that_one_walk_again(tmp_path, det
     crashes = Conditions(incidents=(Incident(crash_s, Mishap.CRASH, "shard"),) * bool(crash_s))
     drawing.reroute("up0 in0 core", f"up0 {detour} core", at_s)
     result = play(drawing, tmp_path / "changed", conditions=crashes)
-    assert set(gather(result.run.batches)["rerouted"]["vantage"].to_pylist()) == {0}
+    joins = gather(result.run.batches)["joins"].to_pylist()
+    assert {row["vantage"] for row in joins if row["head"] < 0} == {0}  # that were taken back
     assert result.score.paths.accuracy.share == 1 and (crash_s or not restarts(result))
 
 

@@ -43,7 +43,16 @@ class Departures:
                 return None
         return result
 
-    async def is_steady(self, sent: Sent, result: Result) -> bool:
+    async def has_left(self, sent: Sent, result: Result) -> bool:
+        """Whether what `find` has given keeps coming. The route may change again meanwhile."""
+        if await self._is_steady(sent, result):
+            return True
+        third = await self.find(sent)
+        if not third or third.responder in (None, result.responder):
+            return False
+        return await self._is_steady(sent, third)
+
+    async def _is_steady(self, sent: Sent, result: Result) -> bool:
         """Many trees come to ask one router, and the first verdict spares the others most of it."""
         await (turn := self._turns[result.responder or sent]).enter(0)
         is_steady = await self._stays(sent, result)

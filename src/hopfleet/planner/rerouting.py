@@ -138,7 +138,7 @@ class Rerouting:
             for row, result in enumerate(await self._tasks.gather(map(departures.find, probes))):
                 if not result:
                     answers.hear(int(wave["responder"][row]), began)
-                elif await departures.is_steady(probes[row], result):
+                elif await departures.has_left(probes[row], result):
                     return wave[row : row + 1]
         return None
 
