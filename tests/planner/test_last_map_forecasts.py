@@ -101,14 +101,14 @@ def test_links_are_found_again_whose_vantage_or_target_is_gone(tmp_path):
     network = diamonds(vantages=6).network()
     job = network.job()
     seconds = Targets(*(column[1::2] for column in vars(job.targets).values()))
-    job = replace(job, targets=seconds, vantages=job.vantages[:2:-1])
+    job = replace(job, targets=seconds, vantages=job.vantages[:3])
     warm = simulate(network, job, tmp_path / "warm", cold.run.map_dir)
 
     def paths(run, vantage, prefixes):
         found = routes(Map(run.map_dir), [vantage] * 8, prefixes)
         return [[set(hop.addresses) for hop in route.hops] for route in found]
 
-    assert paths(warm, 0, range(8)) == paths(cold.run, 5, range(1, 16, 2))
+    assert paths(warm, 0, range(8)) == paths(cold.run, 0, range(1, 16, 2))
 
 
 def test_another_networks_map_misleads_no_round(tmp_path):
