@@ -58,7 +58,8 @@ async def download_part(
 ) -> Bundle:
     """Some of a bundle's files, as a bundle of their own."""
     whole = await source.call(protocol.READ_INDEX, bundle, INSTALL_S)
-    index = Index(whole.folders, {name: file for name, file in whole.held.items() if only(name)})
+    folders = [name for name in whole.folders if only(name)]
+    index = Index(folders, {name: file for name, file in whole.held.items() if only(name)})
     offer = Offer(bundle._replace(digest=digest_of(index)), index)
 
     def read(place: Place) -> Awaitable[bytes]:
