@@ -152,6 +152,14 @@ def test_a_change_of_provider_that_drops_packets_at_first_is_no_failed_link(tmp_
     assert scene.told(watch.run(150)) == ["rerouted P Q"]
 
 
+def test_a_much_shorter_way_to_a_dark_prefix_is_no_outage(tmp_path):
+    drawing = Drawing().sites("core P a# b# c# d# e# last#", 2, 4, [Fate.DARK])
+    scene = Scene(drawing.reroute("P a1", "P Q last1", FOR_GOOD_S), tmp_path)
+    watch = scene.watch()
+    watch.change(scene.fail("P a1"))
+    assert scene.told(watch.run(100)) == ["rerouted P Q"]
+
+
 def test_a_flapping_link_is_damped(spare):
     watch = spare.watch()
     for _ in range(5):

@@ -67,7 +67,9 @@ class Course:
         if ending == Ending.REACHED:
             return lacking > 0
         if last not in self.listed or ending == Ending.LOOP:
-            return lacking >= FAR_SHORT
+            # Off its path, it may have reached the end by a shorter way and a new address.
+            is_on_path = not self.hops or any(self.top in self.meets(it) for it in self.listed)
+            return is_on_path and lacking >= FAR_SHORT
         following = self.listed.keys() & self.wires.after(last)
         if self.is_refused:
             return bool(following)

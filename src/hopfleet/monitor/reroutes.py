@@ -79,10 +79,8 @@ class Reroutes:
             return False
         origin, classes = self._baseline.origin[course.spot.prefix], self._classes([course.spot])
         for known in self._open.values():
-            if known.origin == origin and (
-                self._prober.now < known.known_since + SPREAD_PERIODS * self._samples.period_s
-                or {*course.strange.values()} & {*known.way.values()}
-            ):
+            spreads_until = known.known_since + SPREAD_PERIODS * self._samples.period_s
+            if known.origin == origin and self._prober.now < spreads_until:
                 known.classes |= classes
             if classes <= known.classes:
                 return False
