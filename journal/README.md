@@ -18,6 +18,7 @@ Each entry gives a problem, the options that were tried, and their figures at th
 - [Learning a limit only from drops](limits-from-drops.md)
 - [Where a tight router lies](placing-tight-routers.md)
 - [Tight routers among fast ones](tight-routers-among-fast-ones.md)
+- [Probes that rest on one guess](one-guess-one-trial.md)
 - [Rejected ideas](rejected/budget.md)
 
 ## Last hops
@@ -46,12 +47,20 @@ Each entry gives a problem, the options that were tried, and their figures at th
 - [Silent hops that are not there](silent-hops.md)
 - [A silence stands where the vantage's own results place it](placing-silences.md)
 - [Optional work gets an allowance](allowances.md)
+- [One test for every link that a path borrows](borrowed-links.md)
 - [Rejected ideas](rejected/paths-and-links.md)
 
 ## Warm rounds and changes
 
 - [What a warm round may keep](warm-rounds.md)
 - [Results have a time](results-have-a-time.md)
+- [The last map as a forecast](last-map-as-forecast.md)
+- [The census and classes from the last map, and the census's tail](warm-census.md)
+- [Repair in place of passes](repair.md)
+- [A network that changes while it runs, and its audit](churn.md)
+- [Finding and naming changes between rounds](monitoring.md)
+- [Where events are numbered and kept](events.md)
+- [Answering a live trace into silence](provisional-ends.md)
 - [Rejected ideas](rejected/warm-rounds.md)
 
 ## Time and scale
@@ -67,6 +76,9 @@ Each entry gives a problem, the options that were tried, and their figures at th
 - [The first full-size round after the fixes](first-full-size-round-after-the-fixes.md)
 - [Progress, the expected end, and dry runs](expected-end.md)
 - [From the last probe to the map](publishing.md)
+- [A builder that does not hold the results](streaming-builder.md)
+- [A cold and a warm round at full size](a-full-size-pair.md)
+- [Workers on separate machines](workers-on-separate-machines.md)
 - [Rejected ideas](rejected/time-and-scale.md)
 
 ## The fleet
@@ -85,6 +97,9 @@ Each entry gives a problem, the options that were tried, and their figures at th
 - [Sending on another machine's clock](agent-timing.md)
 - [Agents keep the blocklist, and maps have ids](agents-keep-the-blocklist.md)
 - [Credentials for readers](readers-credentials.md)
+- [Machines that only plan](workers.md)
+- [A second keeper](second-keeper.md)
+- [Upkeep without a stop](upkeep-without-a-stop.md)
 - [Rejected ideas](rejected/fleet.md)
 
 ## Maps and questions
