@@ -68,3 +68,8 @@ The last guards only a network of few interfaces. In a large one, origins that w
   `medium` with 200 vantages sent 316,000 probes in 40 s, for 830,000. With a rate that grows with the square of the size it sends 744,000. So it guards nothing above some 700 interfaces, and below that it slows true sites of many last hops.
 - **A cap for identities that look like egresses** (55da9abc). The sign needs proved links, which a warm round lacks at its start.
 - **A drawn network in which a router that is never heard gets 120 a second.** Three attempts peaked at 52 to 76, since the router before it sets the pace. The bound is now 82 all the same.
+
+## What is left
+
+- A full-size round at c015dd1, before these rules, had 8,534, 596, 41, 12, 5, 3 and 3 spells over 3 to 9 tokens in 111M probes. Loops' and membership's waves led again. No round with the rules has been replayed so.
+- With them, 120 origins of `meridian` 300311 drew one bucket down by 7.5. One tree's walks, each with another guess, reached a router whose links were being proved.

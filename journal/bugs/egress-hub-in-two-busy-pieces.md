@@ -6,3 +6,7 @@ No map was kept, so the cause is inferred. In a simulation of 120 of its origins
 From 1,000 replies on, two identities shared slots only if both did.
 
 Now one is enough, if Echoes put both in one place and they give like alias signals. The simulation did not overrun it, so only `tests/aliases/test_hosts.py` shows the change.
+
+## Still open
+A warm round of 30,000 prefixes at d8af69cd dropped 3 replies at such a hub, with a peak of 111, nearly all proofs. Its last map had put 12% of the hub's replies into two other routers' identities,
+and neither had the hub as its host. The rule above cannot reach those. Not tried: letting any difference in alias signals vote against a merge, and scaling a warm start by the last round's hottest load.
