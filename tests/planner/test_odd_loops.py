@@ -3,7 +3,7 @@
 import pytest
 
 from hopfleet.core.findings import Ending
-from hopfleet.lab.emulator import SIZES
+from hopfleet.lab.emulator import SIZES, Routers
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.profiles import Profile
 from hopfleet.lab.emulator.tables import Fate, Hashed, Quirk, Source
@@ -110,3 +110,19 @@ def test_a_misread_loop_is_rare_and_names_its_true_last_hop_too():
         basis, routers = count.claim(prefix)
         assert basis is Basis.LIKELY
         assert count.network.prefixes["router"][prefix] in routers
+
+
+def test_a_neighbours_end_does_not_outweigh_another_way_to_the_loops_last_address(monkeypatch):
+    drawing = Drawing().sites("core hub b c", 1, 1, [Fate.LOOP])
+    drawing.sites("core hub b", 1, 2, [Fate.DARK]).sites("core x", 1, 1, [Fate.DARK])
+    network = drawing.set("hub c", echoes=True).set("b", source=Source.LOOPBACK).network()
+    network.routes["asn"] = network.routes["asn"][0]
+    draft, own = Routers.draft, network.addresses_of(*drawing.routers("c"))
+
+    def through_x(self, vantage, method, target, label, ports, hop, sent_s):
+        if target in own:
+            target, hop = (network.target(3), hop) if hop <= 4 else (target, hop + 1)
+        return draft(self, vantage, method, target, label, ports, hop, sent_s)
+
+    monkeypatch.setattr(Routers, "draft", through_x)
+    assert not Count(network).wrong()

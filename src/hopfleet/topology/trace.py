@@ -38,6 +38,7 @@ class WayBack(Enum):
     LIKELY = auto()  # both ways end as the loop's way in does, as they would at a guard too
     OPEN = auto()  # they were answered, and did not tell
     TORN = auto()  # and only the second passed the router in between
+    APART = auto()  # or each answered by a way of its own, from another distance
 
     @property
     def is_sure(self) -> bool:

@@ -114,6 +114,10 @@ class _Ways:
         for end in sorted(_ends([self._way_in, *to_a]) & _ends(to_c)):
             if await self._leads_to_one_router(end):  # only `b` shows that it is no hub
                 return WayBack.YES if is_named else WayBack.LIKELY
+        near, far = _distances(to_a), _distances(to_c)
+        are_apart = near and far and near.isdisjoint(far) and _ends(to_a).isdisjoint(_ends(to_c))
+        if are_apart and b and not share_a_link(b, c):
+            return WayBack.APART
         is_as_traced = (self._hop - 1, self._loop.routers.get(self._hop - 1)) in _ends(to_c)
         is_untested = not is_named and not _distances(to_a + to_c)
         return WayBack.LIKELY if is_as_traced and is_untested else WayBack.OPEN
