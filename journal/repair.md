@@ -6,7 +6,7 @@ A shard checked its routes once, after its last block, and traced again every tr
 Each pass had its own closing waits. A bundle that loses a link deals all its flows anew, so one such link outdated most trees, also those finished long before.
 A full-size round meets some 200 changes in 20 minutes.
 
-All figures are single runs in virtual time. "50x" is `churn` at 50 times its rates. Per pair, a `small` round at 50x meets about ten times the changes of a full-size round.
+Figures are single runs, in virtual time unless said otherwise. "50x" is `churn` at 50 times its rates. Per pair, a `small` round at 50x meets about ten times the changes of a full-size round.
 
 ## Designs, on `small` 1 at 50x (tuned on). Calm, it took 226 s and 240,000 probes
 
@@ -46,7 +46,9 @@ A successor's saved results also answered its repairs' probes, with the old rout
 | `small` 4, 50x, 32 changes | not run | 741 s | 96.9% | 1 |
 | 40 agents and 12,000 prefixes, 10x, 17 changes | not run; all blocks done at 221 s | 463 s | 98.2% | 7 |
 
-These are from several stages of the work. None had a false link, silence or last hop.
+On real processes, with 6 agents and 600 prefixes on a new seed at 50x, a cold round took 155 s and a warm one 280 s. Both passed every gate.
+
+The table's runs are from several stages of the work. None had a false link, silence or last hop.
 The goals of 1.3 times a calm round and no mixed path are missed at these rates. Tracing a class again takes 60 to 105 s, since its census waits out an outage,
 and it cannot begin before its block is done. Two in a row double a short round.
 
