@@ -20,7 +20,7 @@ LEAST_SURPRISE = 4.0  # in nats, had they missed a link. Each path makes several
 
 
 def find_exits(index: ix.Index, parts: list[Trees], taken: ix.Taken, pool: Executor) -> ix.Exits:
-    near = near_of(index.arcs.key[ix.high(index.bundles.key)])
+    near, taken = near_of(index.arcs.key[ix.high(index.bundles.key)]), _with_heard(index, taken)
 
     def among(trees: Trees) -> tuple[Array, Array]:
         """The keys (node ahead on any branch, link), and their flows."""
@@ -41,6 +41,19 @@ def find_exits(index: ix.Index, parts: list[Trees], taken: ix.Taken, pool: Execu
     key, link = np.hstack([whole(*each) for each in added_up(pool.map(among, parts))])
     order = key.argsort(kind="stable")
     return ix.Exits(key[order], link[order].astype(np.int32))
+
+
+def _with_heard(index: ix.Index, taken: ix.Taken) -> ix.Taken:
+    """A member's reply is no step of its tree, but shows that a link of a bundle is in use."""
+    arc, far = ix.high(index.bundles.key), ix.low(index.bundles.key)
+    is_parallel = np.bincount(arc)[arc] > 1
+    key = taken.key[is_parallel[ix.low(taken.key)]]
+    crossed = distinct(ix.pair_key(ix.high(key), arc[ix.low(key)]))
+    owners, links = rows_under(index.bundles.key, ix.low(crossed))
+    heard = heard_for(index, np.bincount(far[is_parallel], minlength=len(index.nodes.node)) > 0)
+    tree = ix.high(crossed[owners])
+    more = ix.pair_key(tree, links)[find(heard, ix.pair_key(tree, far[links])) != NONE]
+    return ix.Taken(*counted(np.append(taken.key, more), np.append(taken.flows, 0 * more)))
 
 
 def find_unused(index: ix.Index, taken: ix.Taken) -> ix.Unused:
