@@ -65,7 +65,8 @@ def test_the_command_lists_follows_and_shows_one(url, fleet):
             assert b"is up again" in tail.stdout.readline()
         finally:
             tail.kill()
-    for since in "5m", "1", time.strftime("%Y-%m-%d %H:%M", time.gmtime(NOW - 300)):
+    age = f"{5 + (time.time() - NOW) / 60:.1f}m"  # a long suite imports this well before
+    for since in age, "1", time.strftime("%Y-%m-%d %H:%M", time.gmtime(NOW - 300)):
         assert re.fullmatch(r" +2 .* link_up .*\n", run("events", f"--api={url}", "--since", since))
     assert re.search(rf"3 +{ip(7)} +\*", run("events", "1", f"--api={url}"))
     assert "nothing is monitoring" in run("events", f"--api={url}", "--since=2")
