@@ -78,7 +78,10 @@ class Blame:
     async def _looks_like_a_failure(self, loss: Loss) -> bool:
         """A wire toward one origin also loses its flows when that origin changes its routes."""
         asker, baseline = self._asker, loss.wires.baseline
-        origins = {baseline.origin.item(each.prefix) for each in loss.pairs}
+        origins = {
+            baseline.origin.item(each.prefix)
+            for each in (loss.spots if loss.is_cut else loss.pairs)
+        }
         is_transit, is_own = len(origins) > 1, baseline.index.addresses.inventory[loss.far] != NONE
         if loss.is_the_end and (is_transit or is_own):
             return True
@@ -91,7 +94,8 @@ class Blame:
         if not loss.is_the_end:
             return is_transit and min(origins) > 0  # without ASes, they may all be one
         others = await asker.traces(asker.from_elsewhere(loss.spots[0], OTHER_WAYS))
-        return not all(each.falls_short for each in others)
+        short = [each for each in others if each.falls_short]
+        return len(short) < len(others) and all(each.meets(loss.near) for each in short)
 
     async def _has_working_twin(self, loss: Loss) -> bool:
         """One link is several wires if its near router's aliases are not confirmed."""

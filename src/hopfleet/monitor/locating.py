@@ -48,10 +48,10 @@ class Loss:
 
     @property
     def is_the_end(self) -> bool:
-        """Flows get as far as its near router, and are dropped or sent back there."""
-        return any(
-            each.falls_short and max(each.meets(self.near), default=-9) >= each.top - each.loops
-            for each in self.courses
+        """Flows are dropped or sent back at its near router, and nowhere else."""
+        short = [each for each in self.courses if each.falls_short]
+        return bool(short) and all(
+            max(each.meets(self.near), default=NONE) >= each.top - each.loops for each in short
         )
 
     @property
