@@ -44,6 +44,7 @@ The routers of a loop are compared by the budget's identities, which are generou
 |---|--:|--:|
 | `30k` 1 | 419 s, 2.00M probes | 273 s, 1.62M, but one hub was overrun |
 | of those, loops | 107,000 | 50,000 |
+| `medium` 200301 | 536 s, 6.25M, one overrun | 395 s, 4.91M, every gate |
 | `medium`'s largest origin | 327 s | 252 s; 391 before the tail was mended |
 
 The largest origin of `meridian`, alone and warm, had 53,600 of 125,000 ends after 400 s. Its largest last hop gave 24 to 41 replies a second.
@@ -52,6 +53,8 @@ The largest origin of `meridian`, alone and warm, had 53,600 of 125,000 ends aft
 
 - Without trees, a site's routers stay one family of the budget. So `bench.census` overstates a large origin's time.
 - A loop is read as in a cold round, from the vantage that read it best. One with a silent router still takes up to 100 s.
+- One loop of `medium` 200301 (AS4200000321) still takes 300 s, 180 of them in the calendar, and some 175 ends come only after 270 s. Its cause was not found.
+  The hottest hub needs 240 s anyway.
 - One per-packet balancer makes a vantage careful for its whole block: 30,000 more probes for 8,442 prefixes.
 - A sweep of 2,000 probes takes 25 s, since its streams begin anew.
 - Four targets took 83, 103 and 128 s. A dark end takes up to 29 s if a third opinion wins, and its tree waits for that.
