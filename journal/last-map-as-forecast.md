@@ -58,7 +58,10 @@ Proofs cost the same as in a cold round, and grafts a fifth less.
   Further ways into a router were also proved in full, before their aliases were known: 6.1M probes. Trees now wait for 85% of the first ways, and further ways for the aliases. That is untried at full size.
 - **Hot load at full size.** The same round was cancelled at 33 minutes, 54% and 72M probes. The cold one had been at 52% and 81M after 31 minutes.
   Hubs had given 52,000 to 57,000 replies: 11,000 to 34,000 to spanning and 3,000 to 14,000 to checks, far more than when cold. The cause was not found.
-  A suspect: a router's price is set only when this shard hears it, so one that is known only by other shards' links looks idle. A warm round starts thousands of walks at once on such a graph, and with no counts of stretches.
+  It is no burst at the start: the five hubs with most gave 4 or 5 replies to each of some 7,000 trees, evenly over the round.
+- **The first release's map** of the tests gives 88 to 97% of paths on seven seeds, where cold rounds give 99 to 100%. Alias probes come from a vantage that has met the address.
+  Here that one's Echo Reply and Port Unreachable return by ways of unequal length, so one alias of three is refused. The builder takes the other two for the whole router, and parts its neighbours too.
+  Without that check two seeds gave 98 and 99%. It stays, since it keeps firewalls from passing for aliases.
 
 ## Twenty rounds
 
