@@ -1,4 +1,4 @@
-"""The whole agent, against shards that are only desks."""
+"""The whole agent, against shards that are only lessors."""
 
 import asyncio
 import json
@@ -22,7 +22,7 @@ from hopfleet.net import Client, Role, Server
 from hopfleet.relay.calls import LINE, Parcel
 from hopfleet.relay.relay import Relay
 from hopfleet.relay.trunks import Trunks
-from hopfleet.shard.desk import OVERDUE_S, Desk
+from hopfleet.shard.lessor import OVERDUE_S, Lessor
 from tests.support.network import Switch
 
 SOURCE, TARGET = addresses.parse("2001:db8:a::1"), addresses.parse("2001:db8:f::1")
@@ -53,17 +53,17 @@ class Fleet:
         return await server.listen(f"{host}:1")
 
     async def shard(self, host, round, epoch):
-        desk = self.desk = Desk(self.job, round, epoch, monotonic())
+        lessor = self.lessor = Lessor(self.job, round, epoch, monotonic())
         results = self.results = []
 
         def receive(ask, send):
             self.askers.add(ask.vantage)
-            results.extend(desk.receive(ask, send, monotonic())[1])
+            results.extend(lessor.receive(ask, send, monotonic())[1])
 
         async def tick():
             while True:
-                desk.expire(monotonic())
-                desk.dispatch(monotonic())
+                lessor.expire(monotonic())
+                lessor.dispatch(monotonic())
                 trunks.flush()
                 await asyncio.sleep(0.02)
 
@@ -79,15 +79,15 @@ class Fleet:
     async def probe(self, hop_limit):
         while hop_limit not in self.sent():  # a loaded machine may miss a slot
             now = monotonic()
-            self.desk.lease(
+            self.lessor.lease(
                 0, Probe(int(now * 1e6), Method.UDP, TARGET, 0, hop_limit, now + 0.1, 0)
             )
             await asyncio.sleep(0.3)
 
     async def save(self):
-        self.desk.cut()
-        self.desk.mark_saved()
-        while self.desk.unsaved_acks:
+        self.lessor.cut()
+        self.lessor.mark_saved()
+        while self.lessor.unsaved_acks:
             await asyncio.sleep(0.01)
 
 
@@ -222,11 +222,11 @@ def test_an_agent_that_was_started_twice_still_gets_its_leases():
         twins = [asyncio.create_task(run_agent(vantage, coordinators, each)) for each in networks]
         await fleet.probe(1)
         await asyncio.sleep(2)
-        before = fleet.desk.counters.copy()
+        before = fleet.lessor.counters.copy()
         for hop in range(2, 20):
             await fleet.probe(hop)
         await asyncio.sleep(OVERDUE_S + 1)
-        lost = fleet.desk.counters - before
+        lost = fleet.lessor.counters - before
         assert (lost["leases_restarted"], lost["leases_overdue"]) == (0, 0)
         assert lost["asks_from_twins"]
         for twin in twins:

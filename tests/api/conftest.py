@@ -17,7 +17,7 @@ from hopfleet.core.orders import Obeyed
 from hopfleet.core.probes import Method, Outcome, Result
 from hopfleet.core.reports import RouterLoad
 from hopfleet.core.status import AgentStatus, FleetStatus, ReplicaStatus, RoundStatus
-from hopfleet.events.log import EventLog, Record
+from hopfleet.events.log import EventLog, LogEntry
 from hopfleet.net.authority import make_credentials
 from hopfleet.net.tokens import digest_of
 from tests.support.maps import Sketch, ip, prefix
@@ -51,7 +51,7 @@ class Fleet(SavedMaps):
         return Obeyed(3)
 
     def report(self, *events):
-        self.log.apply(Record(self.log.news(events)))
+        self.log.apply(LogEntry(self.log.news(events)))
 
     async def events(self, query):
         if self.failure:

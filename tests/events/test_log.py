@@ -1,5 +1,5 @@
 from hopfleet.events import log
-from hopfleet.events.log import EventLog, Query, Record
+from hopfleet.events.log import EventLog, LogEntry, Query
 from hopfleet.events.reading import read_events
 from tests.support.events import change
 
@@ -7,7 +7,7 @@ from tests.support.events import change
 def filled(count, **fields):
     kept = EventLog(**fields)
     for n in range(count):
-        kept.apply(Record(kept.news([change(n, at=100 + n)])))
+        kept.apply(LogEntry(kept.news([change(n, at=100 + n)])))
     return kept
 
 

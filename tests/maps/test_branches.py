@@ -290,7 +290,7 @@ def test_a_loop_lends_no_steps(sketch, tmp_path):
     assert path_of(sketch.build(tmp_path), 1, 0) == "11 2 3"
 
 
-def test_each_vantage_gets_its_own_face_until_one_sees_both(sketch, tmp_path):
+def test_each_vantage_gets_its_own_reply_source_until_one_sees_both(sketch, tmp_path):
     for vantage in range(4):
         measure(sketch, 0, [10 + vantage, 2, 30 + vantage % 2, 4], vantage=vantage)
     infer(sketch, 1, [11, 2, 30, 4, 5])
@@ -299,7 +299,7 @@ def test_each_vantage_gets_its_own_face_until_one_sees_both(sketch, tmp_path):
     assert path_of(sketch.build(tmp_path / "links"), 1, 1) == "11 2 30|31 4 5"
 
 
-def test_a_doubted_link_makes_no_faces_of_two_routers(sketch, tmp_path):
+def test_a_doubted_link_makes_no_reply_sources_of_two_routers(sketch, tmp_path):
     for vantage, way in enumerate(([10, 2, 3, 5, 7], [11, 8, 4, 6, 7])):
         measure(sketch, 0, *[way] * 14, vantage=vantage)
     sketch.add("links", 2, 4, 0, True)
@@ -307,7 +307,7 @@ def test_a_doubted_link_makes_no_faces_of_two_routers(sketch, tmp_path):
     assert not index.nodes.has_faces.any()
 
 
-def test_a_face_is_told_from_a_link_that_was_left_unproved(sketch, tmp_path):
+def test_a_reply_source_is_told_from_a_link_that_was_left_unproved(sketch, tmp_path):
     one_router(sketch, 30, 31)
     measure(sketch, 0, [10, 2, 30, 4])
     sketch.probe(1, 0, [11, 2, 31, 4])

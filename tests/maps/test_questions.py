@@ -152,12 +152,15 @@ def test_watched_paths_in_doubt_come_first(tmp_path):
     assert [path.prefix for path in watched(map_, match="V1").paths] == [prefix(2)]
 
 
-def test_traffic_counts_both_faces_of_a_router(tmp_path):
+def test_traffic_counts_both_reply_sources_of_a_router(tmp_path):
     sketch = Sketch(1, vantages=4)
     for vantage in range(4):
         sketch.route(vantage, 0, [1, 2, 3 + vantage % 2, 5])
     map_ = sketch.build(tmp_path)
-    assert [traffic.through_router(map_, ip(face)).pairs for face in (3, 4)] == [4, 4]
+    assert [traffic.through_router(map_, ip(reply_source)).pairs for reply_source in (3, 4)] == [
+        4,
+        4,
+    ]
 
 
 def test_a_busy_router_is_sampled_and_says_so(tangle, monkeypatch):

@@ -96,9 +96,9 @@ def test_links_that_other_pairs_use_backward_hide_no_way_round(tmp_path):
 def test_an_unconfirmed_alias_is_no_way_round_its_router(tmp_path):
     network = Drawing().sites("core X K L edge#", targets=6).widen("X K", 2).network()
     map_ = Map(simulate(network, network.job(), tmp_path).map_dir)
-    faces = detailed_route(map_, "v000", network.prefix_text(0)).hops[4].addresses
-    assert len(faces) == 2
-    for answer in (traffic.through_router(map_, face) for face in faces):
+    reply_sources = detailed_route(map_, "v000", network.prefix_text(0)).hops[4].addresses
+    assert len(reply_sources) == 2
+    for answer in (traffic.through_router(map_, reply_source) for reply_source in reply_sources):
         assert answer.sole.pairs == answer.pairs > 0
 
 

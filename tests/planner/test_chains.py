@@ -46,22 +46,22 @@ def test_membership_need_not_wait_for_a_trees_last_walks():
     prober, tracer, tree = bench(lambda flow: f"v{flow.vantage} a b c", "c")
     mostly, spanning = Future(), Spanning(tracer)
 
-    async def doors_when_mostly_spanned():
+    async def ingresses_when_mostly_spanned():
         tracer.tasks.spawn(spanning.span(tree, list(range(VANTAGES)), mostly))
         await mostly
-        return len(tree.doors)
+        return len(tree.ingresses)
 
     probe, prober.probe = prober.probe, lambda f, *k: Future() if f.vantage == 7 else probe(f, *k)
     prober.alive = [vantage for vantage in range(VANTAGES) if vantage != 7]  # so it goes last
-    assert VANTAGES - 2 <= prober.run(doors_when_mostly_spanned()) < VANTAGES
+    assert VANTAGES - 2 <= prober.run(ingresses_when_mostly_spanned()) < VANTAGES
 
 
 def test_a_vantage_that_meets_no_router_is_not_tried_again_and_again():
     prober, tracer, tree = bench(lambda flow: "a b c d" if flow.vantage else "", "d")
     spanning = Spanning(tracer)
     prober.run(spanning.span(tree, [0, 1, 2]))
-    assert (len(tree.doors), spanning.blind) == (2, {(0, 0)})
-    assert len({flow for flow, _ in prober.sent if not flow.vantage}) == constants.TRIES
+    assert (len(tree.ingresses), spanning.blind) == (2, {(0, 0)})
+    assert len({flow for flow, _ in prober.sent if not flow.vantage}) == constants.FLOW_TRIES
 
 
 def test_flows_that_end_at_one_router_insist_on_its_silence_once():
@@ -80,7 +80,7 @@ def test_flows_that_end_at_one_router_insist_on_its_silence_once():
 def test_a_loop_that_the_census_did_not_see_is_not_walked_to_the_hop_limit():
     prober, tracer, tree = bench(lambda _: "a b " + "c d " * 30, "face")
     prober.run(Spanning(tracer).span(tree, list(range(VANTAGES))))
-    assert len(tree.doors) == VANTAGES
+    assert len(tree.ingresses) == VANTAGES
     assert sum(result.hop_limit > 10 for _, result in prober.sent) < 20
 
 
@@ -95,7 +95,7 @@ def test_each_vantage_ends_an_unrouted_prefix_at_its_own_router():
     goal, destination = tracer.graph.interface(address("up0")), Destination(0, constants.DOUBT)
     tree = Tree(tracer.graph, destination, 0, goal, ending=Ending.UNREACHABLE)
     prober.run(Spanning(tracer).span(tree, list(range(VANTAGES))))
-    assert len(tree.doors) == VANTAGES
+    assert len(tree.ingresses) == VANTAGES
 
 
 def test_lost_replies_do_not_end_a_tree_short_of_its_last_hop():

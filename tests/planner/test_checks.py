@@ -22,7 +22,7 @@ def checked(inferred, true, other, vantages, heat=0.0):
     graph = tracer.graph
     tracer.far_sighted.update(range(VANTAGES))
     for vantage, start in enumerate(graph.vantages[:vantages]):
-        tree.doors[start] = [(vantage, 0)]
+        tree.ingresses[start] = [(vantage, 0)]
         for link in links(graph, f"v{vantage} a", start):
             tree.add(link, Evidence.MEASURED)
     for link in [*links(graph, inferred), graph.link(tree.goal, graph.end, ())]:
@@ -52,12 +52,12 @@ def test_a_step_that_is_not_worth_it_is_left_alone(other, vantages, heat):
 
 
 def test_a_tail_does_not_leave_its_base_on_a_forecast():
-    prober, tracer, base = bench(lambda _: "v a b door y", "z")
+    prober, tracer, base = bench(lambda _: "v a b ingress y", "z")
     graph, start = tracer.graph, tracer.graph.vantages[0]
-    base.doors[start] = [(0, 0)]
-    for link in links(graph, "v a b door z", start):
+    base.ingresses[start] = [(0, 0)]
+    for link in links(graph, "v a b ingress z", start):
         base.add(link, Evidence.MEASURED)
-    [shortcut, last] = links(graph, "a door y")
+    [shortcut, last] = links(graph, "an ingress y")
     base.outside.add(shortcut.near.node)
     tail = Tree(graph, base.destination, 1, last.far, base)
     tail.add(shortcut, Evidence.BRIDGED)

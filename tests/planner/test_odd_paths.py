@@ -151,7 +151,7 @@ def test_a_rewritten_flow_label_loses_no_hop(tmp_path):
     assert result.score.paths.accuracy.share == 1
 
 
-def test_each_vantage_is_given_its_own_face_of_a_last_hop(tmp_path):
+def test_each_vantage_is_given_its_own_reply_source_of_a_last_hop(tmp_path):
     names = [f"v{n}" for n in range(8)]
     chains = [f"{name} a" for name in names] + ["a b c d", *[f"c x{n}" for n in range(6)]]
     script = Script(*chains, vantages=" ".join(names), prefixes={"c": 20, "d": 20})

@@ -1,4 +1,4 @@
-"""One origin's routing classes, tails and faces, on drawn networks in virtual time."""
+"""One origin's routing classes, tails and reply sources, on drawn networks in virtual time."""
 
 import numpy as np
 import pytest
@@ -50,7 +50,7 @@ def test_a_tail_that_leaves_its_base_early_moves_the_border(tmp_path, seed):
     assert result.score.paths.accuracy.share == result.score.links.recall.share == 1
 
 
-def test_a_hub_that_answers_from_its_way_back_shows_each_vantage_its_face(tmp_path, seed):
+def test_a_hub_that_answers_from_its_way_back_shows_each_vantage_its_reply_source(tmp_path, seed):
     drawing = Drawing(8, "gw# up# hub", seed).sites("hub t1 agg edge#", 3)
     result = play(drawing.set("hub", source=Source.TO_SOURCE), tmp_path, seed)
     assert result.score.paths.accuracy.share == result.score.links.recall.share == 1

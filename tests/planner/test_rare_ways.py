@@ -25,7 +25,7 @@ def planted(way, chain, vantages=VANTAGES, evidence=Evidence.MEASURED):
     graph = tracer.graph
     tracer.far_sighted.update(range(VANTAGES))
     for vantage, start in enumerate(graph.vantages[:vantages]):
-        tree.doors[start] = [(vantage, 0)]
+        tree.ingresses[start] = [(vantage, 0)]
         for link in links(graph, f"v{vantage} a", start):
             tree.add(link, Evidence.MEASURED)
     for link in [*links(graph, chain), graph.link(tree.goal, graph.end, ())]:

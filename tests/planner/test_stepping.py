@@ -15,10 +15,10 @@ from tests.support.instant import InstantProber
 from tests.support.lab import tiny
 
 
-@pytest.mark.parametrize("is_face", [True, False])
-def test_the_hop_before_is_asked_only_where_the_reply_may_be_a_face(is_face):
+@pytest.mark.parametrize("is_reply_source", [True, False])
+def test_the_hop_before_is_asked_only_where_the_reply_may_be_a_reply_source(is_reply_source):
     """The tree has a > x and b > y, where x and y are one router's. A flow aimed at a draws y."""
-    path = ["gateway", "a" if is_face else "b", "y", "last"]
+    path = ["gateway", "a" if is_reply_source else "b", "y", "last"]
 
     def answer(flow, hop, now):
         name = path[hop - 1]
@@ -33,7 +33,7 @@ def test_the_hop_before_is_asked_only_where_the_reply_may_be_a_face(is_face):
     tree = Tree(tracer.graph, Destination(0, 0.01), 0, at["last"])
     for step in "a x", "b y", "x last":
         tree.add(tracer.graph.link(*map(at.get, step.split()), ()), Evidence.MEASURED)
-    at["x"].seen_by = 0b10 if is_face else 0b11
+    at["x"].seen_by = 0b10 if is_reply_source else 0b11
     prober.run(step_from(tracer, tree, tracer.flow(tree, 0), at["a"].node, 2, "search"))
-    assert ((at["y"], ()) in at["a"].after) == is_face
-    assert is_face or len(prober.sent) == 1
+    assert ((at["y"], ()) in at["a"].after) == is_reply_source
+    assert is_reply_source or len(prober.sent) == 1

@@ -63,14 +63,14 @@ def test_an_interface_without_a_link_into_the_tree_is_a_loose_end():
 def test_a_router_is_met_at_the_hops_of_its_branches():
     graph = NamedGraph()
     tree = graph.tree("v a b z $", "a c * z")
-    tree.doors[graph["v"]] = [(0, 0)]
+    tree.ingresses[graph["v"]] = [(0, 0)]
     random = Random(0)
     assert {tree.draw_place(graph["z"].node, random) for _ in range(30)} == {(0, 3), (0, 4)}
     assert tree.draw_place(graph["other"].node, random) is None
     assert tree.places(graph["c"].node) == [(0, 2)]
 
 
-def test_a_tail_borrows_its_bases_steps_only_on_the_way_to_its_doors():
+def test_a_tail_borrows_its_bases_steps_only_on_the_way_to_its_ingresses():
     graph = NamedGraph()
     base = graph.tree("v a b c $")
     base.outside = {graph["v"].node, graph["a"].node}

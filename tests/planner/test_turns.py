@@ -30,7 +30,7 @@ def test_a_last_hops_own_address_is_no_branch_of_the_paths_past_it(tmp_path, see
 
 
 @pytest.mark.parametrize("vantages", [2, 3])
-def test_a_small_fleet_tells_faces_from_branches(tmp_path, vantages):
+def test_a_small_fleet_tells_reply_sources_from_branches(tmp_path, vantages):
     sketch = Sketch(vantages=vantages)
     for vantage in range(vantages):
         measure(sketch, 0, [10 + vantage, 2, 30 + vantage % 2, 4], vantage=vantage)

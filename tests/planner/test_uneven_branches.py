@@ -44,7 +44,7 @@ def test_a_silence_that_only_one_branch_was_seen_to_cross_is_unknown(tmp_path):
     assert path_of(sketch.build(tmp_path), 1, 0).split()[3] == "?"
 
 
-def test_the_faces_of_two_routers_in_a_row_are_told_apart_by_a_fleet_of_four(tmp_path):
+def test_the_reply_sources_of_two_routers_in_a_row_are_told_apart_by_a_fleet_of_four(tmp_path):
     changes = "agents=4 prefixes=80 origins=6 routers=150 transits=6 longest_delay_s=0.01"
     network = Profile.named("plain", SIZES["small"], changes.split()).network(1)
     job = network.job(settings=Settings(shards=2))

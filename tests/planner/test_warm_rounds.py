@@ -151,9 +151,9 @@ def test_targets_need_no_origin(tmp_path):
     assert warm.score.paths.accuracy.share > 0.95
 
 
-def test_a_tail_has_its_steps_from_before_the_doors(tmp_path, monkeypatch):
+def test_a_tail_has_its_steps_from_before_the_ingresses(tmp_path, monkeypatch):
     monkeypatch.setitem(places.EFFORT, places.Part.OUTER, (0, 0, 0))  # so that they are one class
-    # Toward y, paths leave x's at b, further out than any guess puts the door.
+    # Toward y, paths leave x's at b, further out than any guess puts the ingress.
     chains = "v a b", "b c d e f g x", "b h i j k l y"
     script = Script(*chains, vantages="v v v", prefixes={"x": 30, "y": 10})
     network = script.network

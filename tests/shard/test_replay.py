@@ -7,8 +7,8 @@ import pytest
 from hopfleet.core.findings import Ending, Purpose
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.planner.probing import Flows
-from hopfleet.shard.desk import Desk
 from hopfleet.shard.dispatcher import Dispatcher
+from hopfleet.shard.lessor import Lessor
 from hopfleet.shard.notebook import Notebook, gather
 from hopfleet.shard.replay import Replay
 from hopfleet.topology.outages import OUTAGE_S
@@ -31,7 +31,7 @@ class Takeover:
         return self
 
     def successor(self):
-        prober = Dispatcher(JOB, 0, Desk(JOB, 1, 2, NOW), Notebook(), NOW)
+        prober = Dispatcher(JOB, 0, Lessor(JOB, 1, 2, NOW), Notebook(), NOW)
         prober.replay = Replay(JOB, gather([self.notebook.take()[0]]), NOW)
 
         def reused(hop, step="span", wait_s=0.0, flow=self.flow, after_s=0.0):

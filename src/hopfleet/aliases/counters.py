@@ -103,7 +103,7 @@ class Counter:
         return a.last.follows(b.last, speed) or b.last.follows(a.last, speed)
 
 
-class Record(NamedTuple):
+class SavedCounter(NamedTuple):
     """What a successor needs of a root."""
 
     vantage: int
@@ -137,9 +137,11 @@ class Counters:
         counter.count(last)
         return self.enter(counter)
 
-    def records(self) -> dict[Address, Record]:
+    def records(self) -> dict[Address, SavedCounter]:
         return {
-            c.address: Record(c.vantage, c.first, c.last, c.readings, frozenset(c.ids), c.addresses)
+            c.address: SavedCounter(
+                c.vantage, c.first, c.last, c.readings, frozenset(c.ids), c.addresses
+            )
             for c in self._rows
         }
 

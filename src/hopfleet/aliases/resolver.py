@@ -4,7 +4,7 @@ import heapq
 from collections.abc import Callable, Iterator, Mapping
 from typing import TypeAlias
 
-from hopfleet.aliases.counters import Counter, Record
+from hopfleet.aliases.counters import Counter, SavedCounter
 from hopfleet.aliases.probing import Prober, Retries, error_source
 from hopfleet.aliases.speedtrap import Speedtrap
 from hopfleet.core.addresses import Address, is_identity
@@ -59,10 +59,10 @@ class Resolver:
         self._begun.add(address)
         self._done.add(address)
 
-    def records(self) -> dict[Address, Record]:
+    def records(self) -> dict[Address, SavedCounter]:
         return self._speedtrap.records()
 
-    def recall(self, records: Mapping[Address, Record], shift_s: float) -> None:
+    def recall(self, records: Mapping[Address, SavedCounter], shift_s: float) -> None:
         """A predecessor's `records`, after its rows. Our clock is taken to be `shift_s` ahead."""
         if counters := [r.counter(a, shift_s) for a, r in records.items() if a in self._unread]:
             self._adoption = self._tasks.spawn(self._adopt(counters))

@@ -61,7 +61,7 @@ typedef struct {
     unsigned char nearest;                     /* the lowest hop limit that has expired there */
     PyObject *family, *block;
     Interface *head;
-    Interface *face;
+    Interface *interface;
     unsigned long long bits; /* see `bloom` */
     double replies, queued, review_replies, review_load, reserve;
     double room, tightness, rush, rush_at, surprises, surprised_at;
@@ -69,7 +69,7 @@ typedef struct {
 } Account;
 
 typedef struct {
-    Interface *face; /* names a router, and belongs to `Clerk.interfaces` */
+    Interface *interface; /* names a router, and belongs to `Scheduler.interfaces` */
     float excess;    /* of its replies over the chances that planners and narrower streams gave */
     float surprises; /* the router's, when it was first counted */
 } Count;
@@ -118,7 +118,7 @@ typedef struct {
     long long serial, logged, swept;
     Logged *log; /* a ring of the latest replies */
     Index by_address, streams; /* the first repeats `interfaces` */
-} Clerk;
+} Scheduler;
 
 /* Who may answer a probe, as its planner sees it. */
 typedef struct {
@@ -143,7 +143,7 @@ typedef struct {
         Timeline *line;
         Account *account; /* unless it is a stream's */
     };
-    Interface *face;
+    Interface *interface;
     double stated, named, chance; /* by the planner; as measured, or a precaution; and by streams */
     double cost_s;
     int tier;
@@ -153,7 +153,7 @@ typedef struct {
     int count;
 } Entries;
 
-static PyTypeObject AccountType, StreamType, InterfaceType, ClientType, ClerkType;
+static PyTypeObject AccountType, StreamType, InterfaceType, ClientType, SchedulerType;
 
 /* The library's are calls. */
 static inline double larger(double a, double b) { return a > b ? a : b; }
@@ -252,7 +252,7 @@ static Waiter waiter_of(Claim *claim, const Entry *entry) {
     return (Waiter){entry->tier, entry->cost_s, claim, claim->rank, claim->order};
 }
 
-static int enqueue(Clerk *clerk, Timeline *a, Waiter waiter) {
+static int enqueue(Scheduler *sched, Timeline *a, Waiter waiter) {
     if (a->waiting == a->queue_room) a->queue = grown(a->queue, &a->queue_room, sizeof(Waiter));
     int i = a->waiting++;
     for (; i && precedes(waiter, a->queue[(i - 1) / 2]); i = (i - 1) / 2)
@@ -261,7 +261,7 @@ static int enqueue(Clerk *clerk, Timeline *a, Waiter waiter) {
     if (!i) a->turn_at = -INFINITY;
     if (a->listed_to_serve) return 0;
     a->listed_to_serve = 1;
-    return PyList_Append(clerk->to_serve, (PyObject *)a);
+    return PyList_Append(sched->to_serve, (PyObject *)a);
 }
 
 static Claim *dequeue(Timeline *a) {

@@ -12,7 +12,7 @@ static int commit(Claim *claim, const Entries *entries, double arrival, double n
     for (int i = 0; i < entries->count; i++) {
         const Entry *entry = &entries->at[i];
         if (!entry->cost_s) continue;
-        if (entry->face) claim->booked_at |= bloom(entry->account, claim, i);
+        if (entry->interface) claim->booked_at |= bloom(entry->account, claim, i);
         /* The invariant: every booking has time of its own, right where it arrives. */
         double end = take(entry->line, grain(arrival), entry->cost_s, now);
         if (end > arrival + entry->cost_s + GRAIN_S + 2 * ROUNDING_S) {
@@ -38,8 +38,8 @@ static double horizon_of(const Claim *claim, double now) {
 }
 
 /* Whether the first of an account's queue must wait on. If so, the queue's next turn is set. */
-static int is_full(const Clerk *clerk, Timeline *a, double horizon, double cost_s, double now) {
-    double wait_s = earliest(a, horizon, cost_s) - horizon - clerk->window_s;
+static int is_full(const Scheduler *sched, Timeline *a, double horizon, double cost_s, double now) {
+    double wait_s = earliest(a, horizon, cost_s) - horizon - sched->window_s;
     if (wait_s > 0) a->turn_at = now + smaller(wait_s, WINDOW_S);
     return wait_s > 0;
 }
@@ -61,24 +61,24 @@ static int note_wait(const Claim *claim, Timeline *cause, double seconds) {
 
 /* Book a claim, or queue it at the account that holds it up. `turn` is the one that it waited at.
  */
-static Fate attempt(Clerk *clerk, Claim *claim, Timeline *turn, double now) {
+static Fate attempt(Scheduler *sched, Claim *claim, Timeline *turn, double now) {
     Entries entries;
     if (note_wait(claim, turn, now - claim->since)) return FAILED;
     claim->since = now;
     claim->outlook.doubt = doubt_of(&claim->outlook);
-    if (price(clerk, claim, now, &entries)) return FAILED;
+    if (price(sched, claim, now, &entries)) return FAILED;
     double horizon = horizon_of(claim, now), from = turn ? horizon : soonest(claim, now);
     /* One that two busy routers pass back and forth looks ever further ahead. */
     double further_s = WINDOW_S * smaller(claim->moves, MOST_MOVES);
-    double limit = smaller(horizon + clerk->window_s + further_s, clerk->until);
+    double limit = smaller(horizon + sched->window_s + further_s, sched->until);
     double arrival = from;
     Entry *blocking = NULL;
     for (int i = 0; i < entries.count; i++) {
         Entry *entry = &entries.at[i];
         Timeline *a = entry->line;
         if (!entry->cost_s) continue;
-        if (a == turn && (arrival = earliest(a, from, entry->cost_s)) > from + clerk->window_s)
-            return enqueue(clerk, a, waiter_of(claim, entry)) ? FAILED : STAYS;
+        if (a == turn && (arrival = earliest(a, from, entry->cost_s)) > from + sched->window_s)
+            return enqueue(sched, a, waiter_of(claim, entry)) ? FAILED : STAYS;
         if (a != turn && claim->passes < FREE_PASSES && a->waiting && entry->cost_s > SLIGHT_S &&
             precedes(a->queue[0], waiter_of(claim, entry)))
             if (!blocking || a->waiting > blocking->line->waiting) blocking = entry;
@@ -99,53 +99,53 @@ static Fate attempt(Clerk *clerk, Claim *claim, Timeline *turn, double now) {
         if (note_wait(claim, cause, arrival - soonest(claim, now))) return FAILED;
         return commit(claim, &entries, arrival, now) ? FAILED : BOOKED;
     }
-    if (enqueue(clerk, blocking->line, waiter_of(claim, blocking))) return FAILED;
+    if (enqueue(sched, blocking->line, waiter_of(claim, blocking))) return FAILED;
     if (blocking->line == turn) return STAYS;
     return turn && ++claim->passes > FREE_PASSES ? BOUNCED : MOVED;
 }
 
-/* The clerk's methods */
+/* The sched's methods */
 
-static PyObject *clerk_submit(Clerk *clerk, PyObject *args) {
+static PyObject *sched_submit(Scheduler *sched, PyObject *args) {
     Client *client;
     PyObject *packed;
     double now;
     if (!PyArg_ParseTuple(args, "O!Sd", &ClientType, &client, &packed, &now)) return NULL;
     const char *at = PyBytes_AS_STRING(packed), *end = at + PyBytes_GET_SIZE(packed);
     if (!is_well_packed(at, end)) return PyErr_Format(PyExc_ValueError, "malformed claims");
-    make_room(&clerk->by_address), make_room(&clerk->streams);
+    make_room(&sched->by_address), make_room(&sched->streams);
     double lag_s = 0;
     for (const Wish *wish, *last = NULL; at < end; at += size_of(last = wish)) {
         const char *ahead = (const char *)(wish = (const Wish *)at);
         for (int depth = DEPTHS; depth >= 0 && (ahead += size_of((Wish *)ahead)) < end; depth--)
-            fetch_wish(clerk, (Wish *)ahead, depth - 1);
-        Claim claim = {client, clerk->serial++, wish->id, .rank = wish->rank,
+            fetch_wish(sched, (Wish *)ahead, depth - 1);
+        Claim claim = {client, sched->serial++, wish->id, .rank = wish->rank,
                        .not_before = now + client->lead_s + wish->hold_s, .delay_s = wish->delay_s,
                        .vantage = wish->vantage, .flags = wish->flags,
                        .hop_limit = wish->hop_limit};
-        if (read_outlook(clerk, wish, &claim.outlook) || count_queued(clerk, &claim.outlook, 1))
+        if (read_outlook(sched, wish, &claim.outlook) || count_queued(sched, &claim.outlook, 1))
             return NULL;
         claim.outlook.doubt = doubt_of(&claim.outlook);
         /* A loop or a refusal takes all of one flow's next hops to the same router. */
         int goes_on =
             last && last->vantage == wish->vantage && last->hop_limit + 1 == wish->hop_limit;
-        lag_s = goes_on && claim.outlook.doubt > UNLIKELY ? lag_s + 0.5 / clerk->first_rate : 0;
+        lag_s = goes_on && claim.outlook.doubt > UNLIKELY ? lag_s + 0.5 / sched->first_rate : 0;
         claim.not_before += smaller(lag_s, 2 * WINDOW_S);
-        claim.order = order_of(&claim, clerk->order = larger(now, clerk->order + 1e-6));
+        claim.order = order_of(&claim, sched->order = larger(now, sched->order + 1e-6));
         size_t size = (char *)&claim.outlook.footprint[claim.outlook.named] - (char *)&claim;
         Claim *kept = PyMem_Malloc(size);
         if (!kept) return PyErr_NoMemory();
         Py_INCREF(client);
-        if (attempt(clerk, memcpy(kept, &claim, size), NULL, now) == FAILED) return NULL;
+        if (attempt(sched, memcpy(kept, &claim, size), NULL, now) == FAILED) return NULL;
     }
     Py_RETURN_NONE;
 }
 
-static PyObject *clerk_serve(Clerk *clerk, PyObject *arg) {
+static PyObject *sched_serve(Scheduler *sched, PyObject *arg) {
     double now = PyFloat_AsDouble(arg);
-    PyObject *accounts = clerk->to_serve;
+    PyObject *accounts = sched->to_serve;
     if (PyErr_Occurred()) return NULL;
-    sweep_streams(clerk, now);
+    sweep_streams(sched, now);
     for (Py_ssize_t i = PyList_GET_SIZE(accounts) - 1; i >= 0; i--) {
         Timeline *a = (Timeline *)PyList_GET_ITEM(accounts, i);
         fetch_queues(accounts, i, now);
@@ -156,12 +156,12 @@ static PyObject *clerk_serve(Clerk *clerk, PyObject *arg) {
                 continue;
             }
             double horizon = horizon_of(claim, now);
-            if (is_full(clerk, a, horizon, a->queue[0].cost_s, now)) break;
+            if (is_full(sched, a, horizon, a->queue[0].cost_s, now)) break;
             fetch_outlook(&claim->outlook, 0);
             dequeue(a);
             if (a->waiting) fetch_claim(a->queue[0].claim);
             for (int depth = 1; depth < DEPTHS; depth++) fetch_outlook(&claim->outlook, depth);
-            Fate fate = attempt(clerk, claim, a, now);
+            Fate fate = attempt(sched, claim, a, now);
             if (fate == FAILED) return NULL;
             if (fate == STAYS || (fate == BOUNCED && has_bounced_enough(a, ++bounces, horizon, now)))
                 a->turn_at = larger(a->turn_at, now + GRAIN_S);
@@ -175,13 +175,13 @@ static PyObject *clerk_serve(Clerk *clerk, PyObject *arg) {
     Py_RETURN_NONE;
 }
 
-static void log_reply(Clerk *clerk, Interface *responder, const Claim *claim, const Answer *answer) {
-    if (!clerk->log && !(clerk->log = PyMem_Calloc(MOST_LOGGED, sizeof(Logged))))
+static void log_reply(Scheduler *sched, Interface *responder, const Claim *claim, const Answer *answer) {
+    if (!sched->log && !(sched->log = PyMem_Calloc(MOST_LOGGED, sizeof(Logged))))
         Py_FatalError("out of memory");
     Reply reply = {claim->arrival - claim->delay_s, answer->delay_s, answer->vantage,
                    answer->is_refused};
-    clerk->log[++clerk->logged % MOST_LOGGED] = (Logged){reply, responder->logged};
-    responder->logged = clerk->logged;
+    sched->log[++sched->logged % MOST_LOGGED] = (Logged){reply, responder->logged};
+    responder->logged = sched->logged;
 }
 
 static double weight_of_reply(const Account *router) {
@@ -209,7 +209,7 @@ static void make_way(PyObject *shared, double slots, double now) {
 }
 
 /* A surprise is paid for afterwards, and so is the rest of a slot in a rush. */
-static void pay_for(const Clerk *clerk, Account *router, const Claim *claim, double chance, double now) {
+static void pay_for(const Scheduler *sched, Account *router, const Claim *claim, double chance, double now) {
     /* A stream may have learned of the router only after this booking. */
     double unpaid = claim && is_booked_at(claim, router) ? 1 - chance : 1;
     double rush = claim && unpaid ? add_to_rush(router, claim->arrival, unpaid) : 0;
@@ -217,40 +217,40 @@ static void pay_for(const Clerk *clerk, Account *router, const Claim *claim, dou
     if (is_rush && !router->limited) { /* no whole stream waits for a learned limit */
         int is_wide = rush > larger(router->room, WIDE_RUSH);
         refute(&claim->outlook, router, is_wide);
-        for (Py_ssize_t hop = 0; is_wide && hop < PyList_GET_SIZE(clerk->hops); hop++)
-            ((Account *)PyList_GET_ITEM(clerk->hops, hop))->replies /= 2;
+        for (Py_ssize_t hop = 0; is_wide && hop < PyList_GET_SIZE(sched->hops); hop++)
+            ((Account *)PyList_GET_ITEM(sched->hops, hop))->replies /= 2;
     }
     if (unpaid < 1 && !is_rush) return;
     make_way((PyObject *)router, unpaid, now), make_way(router->family, unpaid, now);
-    router->surprises *= expf(smaller(router->surprised_at - now, 0) / clerk->memory_s);
+    router->surprises *= expf(smaller(router->surprised_at - now, 0) / sched->memory_s);
     router->surprises++, router->surprised_at = now;
     if (claim && unpaid == 1 && router->is_placed) router->is_placed = router->review_replies = 0;
 }
 
 /* `claim` is NULL if it has been forgotten. */
-static int hear(Clerk *clerk, Interface *responder, const Claim *claim, const Answer *answer) {
+static int hear(Scheduler *sched, Interface *responder, const Claim *claim, const Answer *answer) {
     Account *router = responder->router;
     if (router->is_shadow) return 0;
-    clerk->tightness = larger(clerk->tightness, router->tightness);
-    if (router->frail) clerk->frail_slot_s = larger(clerk->frail_slot_s, router->slot_s);
-    clerk->answering += !responder->replies++;
+    sched->tightness = larger(sched->tightness, router->tightness);
+    if (router->frail) sched->frail_slot_s = larger(sched->frail_slot_s, router->slot_s);
+    sched->answering += !responder->replies++;
     router->replies++;
     router->copies *= 1 - weight_of_reply(router);
     if (claim && !answer->is_refused && (!router->nearest || claim->hop_limit < router->nearest))
         router->nearest = claim->hop_limit;
-    if (claim) log_reply(clerk, responder, claim, answer);
+    if (claim) log_reply(sched, responder, claim, answer);
     if (router->limited) {
         PyObject *row = Py_BuildValue("OiN", responder->address, answer->vantage,
                                       PyBool_FromLong(answer->is_refused));
-        int failed = !row || PyList_Append(clerk->watched, row);
+        int failed = !row || PyList_Append(sched->watched, row);
         Py_XDECREF(row);
         if (failed) return -1;
     }
-    return review_if_due(clerk, router);
+    return review_if_due(sched, router);
 }
 
-static void count_at_hop(Clerk *clerk, int limit, const Claim *claim, const Account *router) {
-    Account *hop = (Account *)PyList_GET_ITEM(clerk->hops, limit);
+static void count_at_hop(Scheduler *sched, int limit, const Claim *claim, const Account *router) {
+    Account *hop = (Account *)PyList_GET_ITEM(sched->hops, limit);
     hop->replies++, hop->frail |= router && router->frail;
     hop->surprises += router && !router->is_shadow && !is_booked_at(claim, router);
     if ((hop->doubts += claim->outlook.doubt) > 2 * LEAST_TRIALS)
@@ -265,18 +265,18 @@ static Account *as_sampled(Account *router, const Outlook *o) {
     return router->head->router;
 }
 
-static void settle(Clerk *clerk, Client *client, const Answer *answer, const Answer *end,
+static void settle(Scheduler *sched, Client *client, const Answer *answer, const Answer *end,
                    double now) {
     static const Outlook forgotten = {.doubt = 1};
-    make_room(&clerk->by_address);
+    make_room(&sched->by_address);
     for (; answer < end; answer++) {
         Interface *interface = NULL;
         Entries entries;
         for (int depth = -2; depth < DEPTHS; depth++)
             if (DEPTHS - depth < end - answer)
-                fetch_answer(clerk, client, answer + DEPTHS - depth, depth);
+                fetch_answer(sched, client, answer + DEPTHS - depth, depth);
         if (answer->id == ECHOED) continue;
-        if (answer->is_answered && !(interface = interface_at(clerk, answer->responder))) return;
+        if (answer->is_answered && !(interface = interface_at(sched, answer->responder))) return;
         if (interface && answer->id == COPY) {
             hear_copy(interface->router, now);
             Py_DECREF(interface);
@@ -287,10 +287,10 @@ static void settle(Clerk *clerk, Client *client, const Answer *answer, const Ans
         const Outlook *outlook = claim ? &claim->outlook : &forgotten;
         Account *router = interface ? as_sampled(interface->router, outlook) : NULL;
         learn(outlook, router, &entries, now);
-        if (router) pay_for(clerk, router, claim, entry_of(&entries, router)->chance, now);
-        int failed = interface && hear(clerk, interface, claim, answer);
-        if (claim) count_at_hop(clerk, claim->hop_limit, claim, router);
-        if (claim) count_at_hop(clerk, ANY_HOP, claim, router && router->is_adrift ? router : NULL);
+        if (router) pay_for(sched, router, claim, entry_of(&entries, router)->chance, now);
+        int failed = interface && hear(sched, interface, claim, answer);
+        if (claim) count_at_hop(sched, claim->hop_limit, claim, router);
+        if (claim) count_at_hop(sched, ANY_HOP, claim, router && router->is_adrift ? router : NULL);
         if (claim && interface && interface->router->is_shadow)
             keep(&client->silent, MOST_SILENT, claim);
         else
@@ -300,7 +300,7 @@ static void settle(Clerk *clerk, Client *client, const Answer *answer, const Ans
     }
 }
 
-static PyObject *clerk_settle(Clerk *clerk, PyObject *args) {
+static PyObject *sched_settle(Scheduler *sched, PyObject *args) {
     Client *client;
     PyObject *packed;
     double now;
@@ -308,19 +308,19 @@ static PyObject *clerk_settle(Clerk *clerk, PyObject *args) {
     if (PyBytes_GET_SIZE(packed) % sizeof(Answer))
         return PyErr_Format(PyExc_ValueError, "malformed answers");
     const Answer *answers = (const Answer *)PyBytes_AS_STRING(packed);
-    settle(clerk, client, answers, answers + PyBytes_GET_SIZE(packed) / sizeof(Answer), now);
+    settle(sched, client, answers, answers + PyBytes_GET_SIZE(packed) / sizeof(Answer), now);
     return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
 }
 
-static PyObject *clerk_replies_of(Clerk *clerk, PyObject *args) {
+static PyObject *sched_replies_of(Scheduler *sched, PyObject *args) {
     Interface *interface;
     int most, count = 0;
     if (!PyArg_ParseTuple(args, "O!i", &InterfaceType, &interface, &most)) return NULL;
     Reply *replies = PyMem_New(Reply, most);
     if (!replies) return PyErr_NoMemory();
-    for (long long n = interface->logged; n && n > clerk->logged - MOST_LOGGED && count < most;) {
-        replies[count++] = clerk->log[n % MOST_LOGGED].reply;
-        n = clerk->log[n % MOST_LOGGED].before;
+    for (long long n = interface->logged; n && n > sched->logged - MOST_LOGGED && count < most;) {
+        replies[count++] = sched->log[n % MOST_LOGGED].reply;
+        n = sched->log[n % MOST_LOGGED].before;
     }
     PyObject *packed = PyBytes_FromStringAndSize((char *)replies, count * sizeof(Reply));
     PyMem_Free(replies);
@@ -352,7 +352,7 @@ static void account_free(Account *a) {
     Py_XDECREF(a->family);
     Py_XDECREF(a->head);
     Py_XDECREF(a->block);
-    Py_XDECREF(a->face);
+    Py_XDECREF(a->interface);
     timeline_free(&a->line);
 }
 
@@ -362,15 +362,15 @@ static void interface_free(Interface *interface) {
     Py_TYPE(interface)->tp_free(interface);
 }
 
-static void clerk_free(Clerk *clerk) {
-    for (PyMemberDef *member = ClerkType.tp_members; member->name; member++)
-        if (member->type == T_OBJECT_EX) Py_XDECREF(*(PyObject **)((char *)clerk + member->offset));
-    PyMem_Free(clerk->by_address.lines);
-    for (size_t i = 0; clerk->streams.lines && i <= clerk->streams.mask; i++)
-        Py_XDECREF(clerk->streams.lines[i].value);
-    PyMem_Free(clerk->streams.lines);
-    PyMem_Free(clerk->log);
-    Py_TYPE(clerk)->tp_free(clerk);
+static void sched_free(Scheduler *sched) {
+    for (PyMemberDef *member = SchedulerType.tp_members; member->name; member++)
+        if (member->type == T_OBJECT_EX) Py_XDECREF(*(PyObject **)((char *)sched + member->offset));
+    PyMem_Free(sched->by_address.lines);
+    for (size_t i = 0; sched->streams.lines && i <= sched->streams.mask; i++)
+        Py_XDECREF(sched->streams.lines[i].value);
+    PyMem_Free(sched->streams.lines);
+    PyMem_Free(sched->log);
+    Py_TYPE(sched)->tp_free(sched);
 }
 
 static void client_free(Client *client) {
@@ -401,11 +401,11 @@ static PyMethodDef account_methods[] = {
     {"owed_s", (PyCFunction)account_owed_s, METH_VARARGS},
     {NULL},
 };
-static PyMethodDef clerk_methods[] = {
-    {"submit", (PyCFunction)clerk_submit, METH_VARARGS},
-    {"serve", (PyCFunction)clerk_serve, METH_O},
-    {"settle", (PyCFunction)clerk_settle, METH_VARARGS},
-    {"replies_of", (PyCFunction)clerk_replies_of, METH_VARARGS},
+static PyMethodDef sched_methods[] = {
+    {"submit", (PyCFunction)sched_submit, METH_VARARGS},
+    {"serve", (PyCFunction)sched_serve, METH_O},
+    {"settle", (PyCFunction)sched_settle, METH_VARARGS},
+    {"replies_of", (PyCFunction)sched_replies_of, METH_VARARGS},
     {NULL},
 };
 
@@ -415,7 +415,7 @@ TYPE(Account, account_free, account_methods, NUMBER(Timeline, opens_at), NUMBER(
      NUMBER(Account, theta), NUMBER(Account, growth), NUMBER(Account, room),
      NUMBER(Account, tightness), NUMBER(Account, reserve), NUMBER(Account, replies),
      NUMBER(Account, queued), NUMBER(Account, review_replies), NUMBER(Account, review_load),
-     OBJECT(Account, face), OBJECT(Account, family), OBJECT(Account, block), FLAG(Account, limited),
+     OBJECT(Account, interface), OBJECT(Account, family), OBJECT(Account, block), FLAG(Account, limited),
      FLAG(Account, frail), FLAG(Account, is_trial), OBJECT(Account, head),
      FLAG(Account, is_unsettled), FLAG(Account, is_adrift),
      FLAG(Account, is_placed), FLAG(Account, is_shadow));
@@ -425,12 +425,12 @@ TYPE(Interface, interface_free, NULL, OBJECT(Interface, address), OBJECT(Interfa
      NUMBER(Interface, replies), NUMBER(Interface, queued));
 TYPE(Client, client_free, NULL, OBJECT(Client, slots), OBJECT(Client, waits), NUMBER(Client, lead_s),
      NUMBER(Client, queue_lead_s), FLAG(Client, gone));
-TYPE(Clerk, clerk_free, clerk_methods, OBJECT(Clerk, interfaces), OBJECT(Clerk, gates),
-     OBJECT(Clerk, to_serve), OBJECT(Clerk, to_review), OBJECT(Clerk, watched), OBJECT(Clerk, hops),
-     OBJECT(Clerk, detour), NUMBER(Clerk, answering), NUMBER(Clerk, first_rate),
-     NUMBER(Clerk, scouting), NUMBER(Clerk, tightness), NUMBER(Clerk, frail_slot_s),
-     NUMBER(Clerk, hop_spacing_s), NUMBER(Clerk, memory_s), NUMBER(Clerk, window_s),
-     NUMBER(Clerk, until));
+TYPE(Scheduler, sched_free, sched_methods, OBJECT(Scheduler, interfaces), OBJECT(Scheduler, gates),
+     OBJECT(Scheduler, to_serve), OBJECT(Scheduler, to_review), OBJECT(Scheduler, watched), OBJECT(Scheduler, hops),
+     OBJECT(Scheduler, detour), NUMBER(Scheduler, answering), NUMBER(Scheduler, first_rate),
+     NUMBER(Scheduler, scouting), NUMBER(Scheduler, tightness), NUMBER(Scheduler, frail_slot_s),
+     NUMBER(Scheduler, hop_spacing_s), NUMBER(Scheduler, memory_s), NUMBER(Scheduler, window_s),
+     NUMBER(Scheduler, until));
 
 static PyMethodDef functions[] = {
     {"pack", pack, METH_VARARGS}, {"pack_answers", pack_answers, METH_VARARGS}, {NULL}};
@@ -438,7 +438,7 @@ static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_calendar", NULL
 
 PyMODINIT_FUNC PyInit__calendar(void) {
     PyObject *module = PyModule_Create(&definition);
-    PyTypeObject *types[] = {&AccountType, &StreamType, &InterfaceType, &ClientType, &ClerkType};
+    PyTypeObject *types[] = {&AccountType, &StreamType, &InterfaceType, &ClientType, &SchedulerType};
     for (int i = 0; module && i < 5; i++)
         if (PyModule_AddType(module, types[i])) Py_CLEAR(module);
     return module;

@@ -25,7 +25,7 @@ class Account:
     def owed_s(self, now: float) -> float: ...
 
     # Of a router.
-    face: Interface  # names it in streams
+    interface: Interface  # names it in streams
     reserve: float  # its pace's
     room: float  # likewise
     tightness: float  # by which new streams slow down, once it has been heard
@@ -33,16 +33,16 @@ class Account:
     is_trial: bool  # a shadow for the probes that go one way
     replies: float
     queued: float  # the chances of claims that have no slot yet
-    review_replies: float  # at which it is put in `Clerk.to_review`
+    review_replies: float  # at which it is put in `Scheduler.to_review`
     review_load: float  # likewise, for the sum of those two
     family: Account  # shared with all that may be the same router. Delete it for none.
     block: Account  # shared with the other newcomers of its address block. Likewise.
     head: Interface  # of that family or block, where its unforeseen replies count. Likewise.
-    is_unsettled: bool  # it may be a piece that nothing ties, and so pays at `Clerk.hops`
+    is_unsettled: bool  # it may be a piece that nothing ties, and so pays at `Scheduler.hops`
     is_adrift: bool  # and so may those at any other hop limit
     frail: bool  # it has no room for surprises, so streams name it from its first reply on
     is_placed: bool  # the inventory says where it lies, and it has not answered elsewhere
-    limited: bool  # it has `Clerk.gates`, and its answers go to `Clerk.watched`
+    limited: bool  # it has `Scheduler.gates`, and its answers go to `Scheduler.watched`
 
 class Stream:
     """The timeline of probes that may go astray together; see _streams.h."""
@@ -64,7 +64,7 @@ class Client:
     queue_lead_s: float  # to its earliest arrival, if it had to wait
     gone: bool  # its claims are void
 
-class Clerk:
+class Scheduler:
     """Set every attribute before the first call. The tables make what they are missing."""
 
     interfaces: dict[Address, Interface]  # none may ever leave it

@@ -15,14 +15,14 @@ static void release(Outlook *o) {
     }
 }
 
-static int read_outlook(Clerk *clerk, const Wish *wish, Outlook *o) {
+static int read_outlook(Scheduler *sched, const Wish *wish, Outlook *o) {
     for (o->joined = 0; o->joined < wish->joined; o->joined++) {
-        if (!(o->streams[o->joined] = stream_at(clerk, streams_of(wish)[o->joined]))) return -1;
+        if (!(o->streams[o->joined] = stream_at(sched, streams_of(wish)[o->joined]))) return -1;
         o->streams[o->joined]->level = o->joined ? o->joined + MOST_STREAMS - wish->joined : 0;
     }
     for (o->named = 0; o->named < wish->named; o->named++) {
         const Guess *guess = guesses_of(wish) + o->named;
-        if (!(o->footprint[o->named].interface = interface_at(clerk, guess->address))) return -1;
+        if (!(o->footprint[o->named].interface = interface_at(sched, guess->address))) return -1;
         o->footprint[o->named].chance = smaller(guess->chance, 1);
     }
     return 0;
@@ -38,21 +38,21 @@ static double doubt_of(const Outlook *o) {
     return larger(1 - smaller(foreseen, (1 + surest) / 2), LEAST_DOUBT);
 }
 
-static int review_if_due(Clerk *clerk, Account *router) {
+static int review_if_due(Scheduler *sched, Account *router) {
     if (router->replies < router->review_replies &&
         router->replies + router->queued < router->review_load)
         return 0;
     router->review_replies = router->review_load = INFINITY;
-    return PyList_Append(clerk->to_review, (PyObject *)router);
+    return PyList_Append(sched->to_review, (PyObject *)router);
 }
 
-static int count_queued(Clerk *clerk, const Outlook *o, int sign) {
+static int count_queued(Scheduler *sched, const Outlook *o, int sign) {
     for (int i = 0; i < o->named; i++) {
         Interface *interface = o->footprint[i].interface;
         if (o->footprint[i].chance < 0) continue;
         interface->queued += sign * o->footprint[i].chance;
         interface->router->queued += sign * o->footprint[i].chance;
-        if (sign > 0 && review_if_due(clerk, interface->router)) return -1;
+        if (sign > 0 && review_if_due(sched, interface->router)) return -1;
     }
     return 0;
 }

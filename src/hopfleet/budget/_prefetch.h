@@ -39,28 +39,28 @@ static void fetch_outlook(const Outlook *o, int depth) {
 }
 
 /* Depth -1 is that of the index. */
-static void fetch_address(const Clerk *clerk, Key address, int depth) {
+static void fetch_address(const Scheduler *sched, Key address, int depth) {
     PyObject *interface;
     if (depth < 0)
-        fetch(home(&clerk->by_address, address), sizeof(Line));
-    else if (depth < 2 && (interface = line_of(&clerk->by_address, address)->value))
+        fetch(home(&sched->by_address, address), sizeof(Line));
+    else if (depth < 2 && (interface = line_of(&sched->by_address, address)->value))
         fetch_interface((Interface *)interface, depth);
 }
 
-static void fetch_wish(const Clerk *clerk, const Wish *wish, int depth) {
+static void fetch_wish(const Scheduler *sched, const Wish *wish, int depth) {
     for (int i = 0; i < wish->joined; i++) {
         Key key = {streams_of(wish)[i]};
         PyObject *stream;
         if (depth < 0)
-            fetch(home(&clerk->streams, key), sizeof(Line));
-        else if ((stream = line_of(&clerk->streams, key)->value))
+            fetch(home(&sched->streams, key), sizeof(Line));
+        else if ((stream = line_of(&sched->streams, key)->value))
             fetch_stream((Stream *)stream, depth);
     }
-    for (int i = 0; i < wish->named; i++) fetch_address(clerk, guesses_of(wish)[i].address, depth);
+    for (int i = 0; i < wish->named; i++) fetch_address(sched, guesses_of(wish)[i].address, depth);
 }
 
-static void fetch_answer(const Clerk *clerk, const Client *client, const Answer *answer, int depth) {
-    if (answer->is_answered && depth >= -1) fetch_address(clerk, answer->responder, depth);
+static void fetch_answer(const Scheduler *sched, const Client *client, const Answer *answer, int depth) {
+    if (answer->is_answered && depth >= -1) fetch_address(sched, answer->responder, depth);
     if (!client->sent) return;
     Claim **place = &client->sent[answer->id & (MOST_SENT - 1)];
     if (depth < -1) return fetch(place, 1);

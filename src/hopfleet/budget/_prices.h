@@ -17,10 +17,10 @@ static double cost_s(const Account *a, double chance) {
     return larger(part * a->slot_s, chance * a->allowance_s) * (1 + a->copies);
 }
 
-static int add_gates(Clerk *clerk, const Claim *claim, const Entry *entry, int flags,
+static int add_gates(Scheduler *sched, const Claim *claim, const Entry *entry, int flags,
                      Entries *entries) {
     PyObject *gates =
-        PyObject_CallFunction(clerk->gates, "Oii", entry->account, claim->vantage, flags);
+        PyObject_CallFunction(sched->gates, "Oii", entry->account, claim->vantage, flags);
     if (!gates) return -1;
     for (Py_ssize_t i = 0; i < PyList_GET_SIZE(gates); i++)
         entry_of(entries, (Account *)PyList_GET_ITEM(gates, i))->chance = entry->chance;
@@ -45,41 +45,41 @@ static int is_elsewhere(const Claim *claim, const Entry *entry) {
 }
 
 /* The time between a stream's probes at which no router that it has yet to meet is overrun. */
-static double spacing_s(const Clerk *clerk, const Outlook *o, int level) {
+static double spacing_s(const Scheduler *sched, const Outlook *o, int level) {
     const Stream *s = o->streams[level];
     int is_scout = level == o->joined - ORIGIN && !s->is_answered && s->results < SCOUTS;
     /* All probes toward a new origin may end at one frail router, so they go one by one. */
-    if (is_scout && clerk->frail_slot_s && o->doubt > 1 - UNLIKELY) return clerk->frail_slot_s;
-    double growth = is_wide(o, level) ? larger(WIDE_GROWTH / clerk->tightness, GROWTH) : GROWTH;
+    if (is_scout && sched->frail_slot_s && o->doubt > 1 - UNLIKELY) return sched->frail_slot_s;
+    double growth = is_wide(o, level) ? larger(WIDE_GROWTH / sched->tightness, GROWTH) : GROWTH;
     double earned = growth * s->recent / s->memory_s;
-    double tightness = o->doubt > 1 - SURE ? clerk->tightness : 1;
-    return weight_in(o, level) / (clerk->first_rate / tightness + earned);
+    double tightness = o->doubt > 1 - SURE ? sched->tightness : 1;
+    return weight_in(o, level) / (sched->first_rate / tightness + earned);
 }
 
 /* New addresses at one hop may all be one router's, so surprises there are paid for as if so. */
-static double slots_at_hop(const Clerk *clerk, const Outlook *o, const Account *hop,
+static double slots_at_hop(const Scheduler *sched, const Outlook *o, const Account *hop,
                            double unplaced, double unproven) {
     double surprising = smaller(unplaced, o->doubt * (hop->surprises + 1) / (hop->doubts + 1));
-    double spacing_s = clerk->hop_spacing_s / larger(hop->replies / HOP_RESULTS, 1);
+    double spacing_s = sched->hop_spacing_s / larger(hop->replies / HOP_RESULTS, 1);
     double least = larger(o->doubt, 0.5) * spacing_s / hop->slot_s; /* sure probes count half */
     /* The first probes of a hop go alone, and where a frail router lies, each vantage's. */
     int by_place = hop->frail && o->joined > PLACE;
     double tried = 1 + (by_place ? o->streams[o->joined - PLACE]->results : hop->replies);
     return larger(smaller(surprising + unproven, 1), least) +
-           clerk->scouting * o->doubt / (tried * tried * tried);
+           sched->scouting * o->doubt / (tried * tried * tried);
 }
 
 /* Every timeline that a claim needs now, and what it costs there. */
-static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries) {
+static int price(Scheduler *sched, const Claim *claim, double now, Entries *entries) {
     const Outlook *o = &claim->outlook;
     double spacings_s[MOST_STREAMS], unplaced = o->doubt, unproven = 0, in_pieces = 0, named_s = 0;
-    Account *any_hop = (Account *)PyList_GET_ITEM(clerk->hops, ANY_HOP);
+    Account *any_hop = (Account *)PyList_GET_ITEM(sched->hops, ANY_HOP);
     double adrift = o->doubt * any_hop->surprises / (any_hop->doubts + 1);
     double stated = foresee_by_planner(entries, o);
     for (int i = 0; i < o->joined; i++) {
         bring_up_to_date(o->streams[i], now);
         double reserved_s = foresee_by_stream(entries, o->streams[i], &unplaced);
-        spacings_s[i] = larger(reserved_s, spacing_s(clerk, o, i));
+        spacings_s[i] = larger(reserved_s, spacing_s(sched, o, i));
     }
     for (int i = 0, routers = entries->count; i < routers; i++) {
         Entry *entry = &entries->at[i];
@@ -87,7 +87,7 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
         if (is_elsewhere(claim, entry) && !(entry->chance = entry->named)) continue;
         int flags = i ? claim->flags & ~(ALIAS | ECHO) : claim->flags; /* the target's is first */
         if ((router->limited || flags & (ALIAS | ECHO)) &&
-            add_gates(clerk, claim, entry, flags, entries))
+            add_gates(sched, claim, entry, flags, entries))
             return -1;
         if (flags & ALIAS && flags & ECHO) entry->chance = 0; /* it draws no error there */
         if (entry->stated) named_s = larger(named_s, router->slot_s);
@@ -101,7 +101,7 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
     }
     if (o->joined >= GUESS) {
         double *guess_s = &spacings_s[o->joined - GUESS], *place_s = &spacings_s[o->joined - PLACE];
-        double borne_s = 1 / (BORNE_RATES * clerk->first_rate);
+        double borne_s = 1 / (BORNE_RATES * sched->first_rate);
         /* Only the census asks in random order. Others with one guess may all reach one router. */
         if (stated > UNLIKELY && !(claim->flags & SEEKING))
             *guess_s = larger(*guess_s, smaller(borne_s, named_s));
@@ -109,16 +109,16 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
         *place_s = larger(*place_s, smaller(in_pieces, 1) * borne_s);
     }
     if (claim->flags & DIVERTED && now < claim->order + DIVERTED_S)
-        add_shared(entries, clerk->detour, 1, 2);
+        add_shared(entries, sched->detour, 1, 2);
     if (o->joined) {
         add_shared(entries, (PyObject *)any_hop, adrift, 2);
-        Account *hop = (Account *)PyList_GET_ITEM(clerk->hops, claim->hop_limit);
-        entry_of(entries, hop)->chance = slots_at_hop(clerk, o, hop, unplaced, unproven);
+        Account *hop = (Account *)PyList_GET_ITEM(sched->hops, claim->hop_limit);
+        entry_of(entries, hop)->chance = slots_at_hop(sched, o, hop, unplaced, unproven);
     }
     for (Entry *entry = entries->at; entry < entries->at + entries->count; entry++) {
         entry->cost_s = cost_s(entry->account, entry->chance);
         /* At a frail router slight chances cost much too, and would keep it idle for minutes. */
-        if (entry->face) entry->tier = (entry->chance < UNLIKELY) != entry->account->frail ? 1 : 2;
+        if (entry->interface) entry->tier = (entry->chance < UNLIKELY) != entry->account->frail ? 1 : 2;
     }
     for (int i = 0; i < o->joined; i++)
         add_entry(entries, &o->streams[i]->line)->cost_s = spacings_s[i];

@@ -21,9 +21,9 @@ enum { GUESS = 5, ORIGIN = 4, PLACE = 3, WIDE = 2 };
 static int is_planners(const Outlook *o, int level) { return !level || level < o->joined - ORIGIN; }
 static int is_wide(const Outlook *o, int level) { return level && level >= o->joined - WIDE; }
 
-static Entry *find(Entries *entries, const Interface *face) {
+static Entry *find(Entries *entries, const Interface *interface) {
     for (int i = 0; i < entries->count; i++)
-        if (entries->at[i].face == face) return &entries->at[i];
+        if (entries->at[i].interface == interface) return &entries->at[i];
     return NULL;
 }
 
@@ -37,7 +37,7 @@ static Entry *entry_of(Entries *entries, Account *account) {
     for (int i = 0; i < entries->count; i++)
         if (entries->at[i].account == account) return &entries->at[i];
     Entry *entry = add_entry(entries, &account->line);
-    return entry->face = account->face, entry;
+    return entry->interface = account->interface, entry;
 }
 
 static void bring_up_to_date(Stream *s, double now) {
@@ -97,7 +97,7 @@ static double foresee_by_stream(Entries *entries, const Stream *s, double *left)
     for (const Count *each = s->counts; each < s->counts + s->counted; each++) {
         double chance = excess_chance(s, each, doubt);
         if (!chance) continue;
-        Account *router = each->face->router;
+        Account *router = each->interface->router;
         if (is_worth_booking(router, chance)) {
             Entry *entry = entry_of(entries, router);
             entry->chance = smaller(entry->chance + chance, 1);
@@ -111,7 +111,7 @@ static double foresee_by_stream(Entries *entries, const Stream *s, double *left)
 
 static int has_met_frail(const Stream *s) {
     for (const Count *each = s->counts; each < s->counts + s->counted; each++)
-        if (each->face->router->frail) return 1;
+        if (each->interface->router->frail) return 1;
     return 0;
 }
 
@@ -123,7 +123,7 @@ static float standing(const Count *count) { return larger(count->excess, count->
 
 /* A full stream keeps the routers that it reaches most, or that the whole fleet surprises most. */
 static void count_newcomer(Stream *s, Account *router, double excess) {
-    Count new = {router->face, excess, router->surprises}, *least = s->counts;
+    Count new = {router->interface, excess, router->surprises}, *least = s->counts;
     new.excess += router->frail || router->limited; /* these bear no second surprise */
     if (router->frail) new.surprises = INFINITY;
     if (s->counted < MOST_COUNTED) {
@@ -139,7 +139,7 @@ static void count_newcomer(Stream *s, Account *router, double excess) {
 static void halve(Stream *s, const Interface *spared) {
     s->trials /= 2;
     for (Count *each = s->counts; each < s->counts + s->counted; each++)
-        if (each->face != spared)
+        if (each->interface != spared)
             each->excess = (each->excess + isinf(each->surprises)) / 2, each->surprises /= 2;
 }
 
@@ -155,7 +155,7 @@ static void learn(const Outlook *o, Account *router, Entries *entries, double no
         float changes[MOST_COUNTED];
         double unforeseen = answered ? 1 - answered->chance : 0;
         for (int n = 0; n < s->counted; n++) {
-            const Entry *entry = find(entries, s->counts[n].face);
+            const Entry *entry = find(entries, s->counts[n].interface);
             changes[n] = entry ? (entry == answered) - entry->chance : 0;
             if (entry && entry->account->frail) changes[n] = larger(changes[n], 0);
             if (entry && entry == answered) unforeseen = -1;
@@ -182,17 +182,17 @@ static void refute(const Outlook *o, const Account *router, int also_wide) {
         s->heard /= 2, s->recent /= 2;
         s->foreseen = smaller(larger(s->foreseen / 2, s->came_true), s->foreseen);
         for (const Count *each = s->counts; each < s->counts + s->counted; each++)
-            if (each->face == router->face && each->excess > 1 &&
+            if (each->interface == router->interface && each->excess > 1 &&
                 excess_chance(s, each, o->doubt) < 1)
-                halve(s, each->face);
+                halve(s, each->interface);
     }
 }
 
 /* Free a few of the streams that nothing has used for long. */
-static void sweep_streams(Clerk *clerk, double now) {
-    Index *index = &clerk->streams;
+static void sweep_streams(Scheduler *sched, double now) {
+    Index *index = &sched->streams;
     for (size_t left = index->lines ? 1 + index->mask / 4096 : 0; left; left--) {
-        Line *line = &index->lines[clerk->swept++ & index->mask];
+        Line *line = &index->lines[sched->swept++ & index->mask];
         Stream *s = (Stream *)line->value;
         if (!s || Py_REFCNT(s) > 1 || now < s->faded_at + IDLE_S || has_met_frail(s)) continue;
         remove_line(index, line);

@@ -159,24 +159,24 @@ static void remove_line(Index *index, Line *line) {
 }
 
 /* A new reference, like the next. The dictionary makes what it is missing. */
-static Interface *interface_at(Clerk *clerk, Key address) {
-    make_room(&clerk->by_address);
-    Line *line = line_of(&clerk->by_address, address);
+static Interface *interface_at(Scheduler *sched, Key address) {
+    make_room(&sched->by_address);
+    Line *line = line_of(&sched->by_address, address);
     if (line->value) return (Interface *)Py_NewRef(line->value);
     PyObject *name = PyBytes_FromStringAndSize((char *)&address, sizeof address);
-    if (name && (line->value = PyObject_GetItem(clerk->interfaces, name)))
-        line->key = address, clerk->by_address.count++;
+    if (name && (line->value = PyObject_GetItem(sched->interfaces, name)))
+        line->key = address, sched->by_address.count++;
     Py_XDECREF(name);
     return (Interface *)line->value;
 }
 
-static Stream *stream_at(Clerk *clerk, uint64_t hash) {
-    make_room(&clerk->streams);
-    Line *line = line_of(&clerk->streams, (Key){hash});
+static Stream *stream_at(Scheduler *sched, uint64_t hash) {
+    make_room(&sched->streams);
+    Line *line = line_of(&sched->streams, (Key){hash});
     if (!line->value && (line->value = PyType_GenericAlloc(&StreamType, 0))) {
-        line->key = (Key){hash}, clerk->streams.count++;
+        line->key = (Key){hash}, sched->streams.count++;
         Stream *s = (Stream *)line->value;
-        s->faded_at = s->line.opens_at = -INFINITY, s->memory_s = clerk->memory_s;
+        s->faded_at = s->line.opens_at = -INFINITY, s->memory_s = sched->memory_s;
     }
     return (Stream *)Py_XNewRef(line->value);
 }

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Mapping
 
-from hopfleet.budget._calendar import Account, Clerk, Client, Stream
+from hopfleet.budget._calendar import Account, Client, Scheduler, Stream
 from hopfleet.budget.learner import Learner
 from hopfleet.budget.pace import BESIDE_PART, pace
 from hopfleet.budget.routers import LEAST_ROOM, Router, Routers
@@ -58,19 +58,19 @@ class Calendar:
         self._aliasing, self._paced_for = Account(), -1.0
         self._served_at, self._was_busy = 0.0, False
         self._remembered = 0
-        self._clerk = clerk = Clerk()
-        self.learner = Learner(self.routers, clerk.replies_of)
-        clerk.interfaces = self.routers
-        clerk.hops, clerk.detour = [Account() for _ in range(256)], Account()
-        clerk.gates, clerk.window_s = self._gates, WINDOW_S
-        clerk.to_serve, clerk.to_review, clerk.watched = [], [], []
-        self._pace_clerk(job)
+        self._scheduler = scheduler = Scheduler()
+        self.learner = Learner(self.routers, scheduler.replies_of)
+        scheduler.interfaces = self.routers
+        scheduler.hops, scheduler.detour = [Account() for _ in range(256)], Account()
+        scheduler.gates, scheduler.window_s = self._gates, WINDOW_S
+        scheduler.to_serve, scheduler.to_review, scheduler.watched = [], [], []
+        self._pace_scheduler(job)
 
     def revise(self, job: Job) -> None:
         self.routers.revise(job)
         self.learner.revise()
         self._paced_for = -1.0
-        self._pace_clerk(job)
+        self._pace_scheduler(job)
 
     def remember(self, replies: Mapping[Address, int], aliases: Iterable[Address]) -> None:
         """The last round's replies, and the addresses that had a confirmed alias."""
@@ -79,7 +79,7 @@ class Calendar:
 
     def credit(self, replies: Mapping[Address, int]) -> None:
         """Count replies that came under an earlier calendar of this round."""
-        self._clerk.answering += sum(not self.routers[address].replies for address in replies)
+        self._scheduler.answering += sum(not self.routers[address].replies for address in replies)
         self.routers.credit(replies)
 
     def book(self, booking: Booking, now: float, authority_until: float) -> Slots:
@@ -103,65 +103,67 @@ class Calendar:
         shard.serial, shard.heard_at, shard.lead_s = booking.serial, now, booking.lead_s
         # All that wait aim at one time of arrival, or those from afar would leave gaps.
         shard.queue_lead_s = booking.queue_lead_s + LONGEST_DELAY_S
-        self.routers.now, clerk = now, self._clerk
+        self.routers.now, scheduler = now, self._scheduler
         if not self._is_open and authority_until > now:
             self._is_open = True
             self.routers.open(now)
-        clerk.until = authority_until - LATEST_SEND_S
+        scheduler.until = authority_until - LATEST_SEND_S
         self._settle(shard, booking, now)
-        clerk.submit(shard, booking.claims, now)
+        scheduler.submit(shard, booking.claims, now)
         if now >= self._served_at + SERVE_S:
             self._serve(now)
-        for router in clerk.to_review:
+        for router in scheduler.to_review:
             self.routers.review(router)
-        clerk.to_review.clear()
+        scheduler.to_review.clear()
         shard.last = Slots(self._epoch, now, True, bytes(shard.slots))
         shard.slots.clear()
         return shard.last
 
     @property
     def queues(self) -> list[Account | Stream]:
-        return self._clerk.to_serve
+        return self._scheduler.to_serve
 
     def _serve(self, now: float) -> None:
         """Looks come only with Bookings, so each must fill the timelines until the next."""
         gap_s, self._served_at = now - self._served_at if self._was_busy else 0.0, now
-        self._clerk.window_s = min(max(gap_s, 0.97 * self._clerk.window_s, WINDOW_S), MOST_WINDOW_S)
+        self._scheduler.window_s = min(
+            max(gap_s, 0.97 * self._scheduler.window_s, WINDOW_S), MOST_WINDOW_S
+        )
         for shard in self._shards.values():
             shard.gone |= now > shard.heard_at + SILENT_S
-        self._clerk.serve(now)
+        self._scheduler.serve(now)
         self._was_busy = bool(self.queues)
 
     def _settle(self, shard: _Shard, booking: Booking, now: float) -> None:
-        clerk = self._clerk
-        clerk.settle(shard, booking.answers, now)
-        for address, vantage, refused in clerk.watched:
+        scheduler = self._scheduler
+        scheduler.settle(shard, booking.answers, now)
+        for address, vantage, refused in scheduler.watched:
             self.learner.hear(self._router(address), vantage, refused)
-        clerk.watched.clear()
+        scheduler.watched.clear()
         self.learner.take_misses(booking.misses)
-        size = max(clerk.answering / HOP_INTERFACES, 1)
-        clerk.hop_spacing_s = self.routers.usual.slot_s / HOP_PART / size
-        known = max(clerk.answering, self._remembered, ALIAS_INTERFACES)
+        size = max(scheduler.answering / HOP_INTERFACES, 1)
+        scheduler.hop_spacing_s = self.routers.usual.slot_s / HOP_PART / size
+        known = max(scheduler.answering, self._remembered, ALIAS_INTERFACES)
         if known > 1.02 * self._paced_for:
             self._paced_for, slot_s = known, self.routers.usual.slot_s
-            for account in clerk.hops:
+            for account in scheduler.hops:
                 account.slot_s = slot_s * min(INTERFACES_PER_RATE / known, 1)
             # Most last hops of a large network have had no Echo yet, and there it guards nothing.
-            clerk.hops[0].slot_s *= min(INTERFACES_PER_RATE / known, 1)
+            scheduler.hops[0].slot_s *= min(INTERFACES_PER_RATE / known, 1)
             self._aliasing.slot_s = slot_s * ALIAS_INTERFACES / known / ALIAS_RATES
 
-    def _pace_clerk(self, job: Job) -> None:
+    def _pace_scheduler(self, job: Job) -> None:
         usual = self.routers.usual
-        self._clerk.detour.slot_s = usual.slot_s
+        self._scheduler.detour.slot_s = usual.slot_s
         anywhere = [each for each in job.inventory if not each.toward]
         tightest = min([usual.budget.rate, *(each.budget.rate for each in anywhere)])
-        self._clerk.tightness = min(usual.budget.rate / tightest, MOST_UNHEARD_TIGHTNESS)
-        self._clerk.first_rate, self._clerk.frail_slot_s = BESIDE_PART / usual.slot_s, 0
-        self._clerk.memory_s = max(LATE_S, REMEMBERED_RESULTS / self._clerk.first_rate)
+        self._scheduler.tightness = min(usual.budget.rate / tightest, MOST_UNHEARD_TIGHTNESS)
+        self._scheduler.first_rate, self._scheduler.frail_slot_s = BESIDE_PART / usual.slot_s, 0
+        self._scheduler.memory_s = max(LATE_S, REMEMBERED_RESULTS / self._scheduler.first_rate)
         # A frail router may lie anywhere, so the first probe of each hop limit goes alone.
         paces = {pace(each.budget, job.settings.share) for each in anywhere}
         frail = [each.slot_s / usual.slot_s for each in paces if each.room < LEAST_ROOM]
-        self._clerk.scouting = max(frail, default=0)
+        self._scheduler.scouting = max(frail, default=0)
 
     def _router(self, address: Address) -> Router:
         return self.routers[address].router

@@ -123,7 +123,7 @@ class Routers(dict[Address, Interface]):
     def _stand_in(self, name: bytes) -> Interface:
         interface = Interface()
         router = interface.router = Router(name, self.usual, self.now)
-        interface.address, router.face = name, interface
+        interface.address, router.interface = name, interface
         self.set_pace(router, self.usual)
         return interface
 
@@ -302,7 +302,7 @@ class Routers(dict[Address, Interface]):
 
     def _join(self, interface: Interface, router: Router) -> None:
         if not router.addresses:
-            router.face = interface
+            router.interface = interface
         router.addresses.append(interface.address)
         router.replies += interface.replies
         router.queued += interface.queued
@@ -315,7 +315,7 @@ class Routers(dict[Address, Interface]):
         old.queued -= interface.queued
         new.known_since = min(new.known_since, old.known_since)
         if old.addresses:
-            old.face = self[old.addresses[0]]
+            old.interface = self[old.addresses[0]]
         if not (old.addresses and new.addresses):
             probes = old.owed_s(self.now) / max(old.slot_s, old.allowance_s)
             new.owe(probes * new.slot_s, self.now)
@@ -323,7 +323,7 @@ class Routers(dict[Address, Interface]):
             new.remembered += old.remembered
             new.is_located |= old.is_located
             new.taken_s += old.taken_s
-            del self.by_identity[old.identity], old.face
+            del self.by_identity[old.identity], old.interface
 
     def _regroup(self, routers: Iterable[Router]) -> None:
         """Form their families anew. Each is led by the end of its chain of hosts."""
@@ -363,7 +363,7 @@ class Routers(dict[Address, Interface]):
             if hasattr(router, name):
                 delattr(router, name)
         if router is not whole:
-            router.family, router.head = whole.family, whole.face
+            router.family, router.head = whole.family, whole.interface
             # A hub whose addresses keep coming to light makes way for their first replies.
             whole.family.owe(was_new * router.replies * whole.family.slot_s, self.now)
         if not (router.name or router.is_located or whole.is_located):

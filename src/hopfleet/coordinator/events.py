@@ -13,7 +13,7 @@ from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.view import View
 from hopfleet.core.errors import HopfleetError
 from hopfleet.core.events import Event, Monitoring, Reading
-from hopfleet.events.log import MAX_PAGE, EventLog, Page, Query, Record, encoded
+from hopfleet.events.log import MAX_PAGE, EventLog, LogEntry, Page, Query, encoded
 from hopfleet.events.render import headline
 from hopfleet.net import Server, Unavailable
 from hopfleet.store.chain import Chain
@@ -36,7 +36,7 @@ class EventWriter:
         self.leads = leads
         self._config, self._chain = config, chain
         self._entries = 0
-        self._waiting: asyncio.Queue[tuple[Record, asyncio.Future[None]]] = asyncio.Queue()
+        self._waiting: asyncio.Queue[tuple[LogEntry, asyncio.Future[None]]] = asyncio.Queue()
         self._grown = asyncio.Event()
         self._heard_at = -math.inf
         self._readings: dict[tuple[str, str], tuple[float, Reading]] = {}
@@ -56,7 +56,7 @@ class EventWriter:
         self._heard_at = now = time.monotonic()
         self._readings |= {(each.vantage, each.prefix): (now, each) for each in readings}
         if events:
-            await self._save(Record(events))
+            await self._save(LogEntry(events))
 
     def page(self, query: Query) -> Page:
         page = self.saved.page(query)
@@ -90,7 +90,7 @@ class EventWriter:
         await chain.begin(await asyncio.to_thread(encoded, saved))
         self.saved, self._entries = saved, 0
 
-    async def _save(self, record: Record) -> None:
+    async def _save(self, record: LogEntry) -> None:
         """By way of `_write`, so that a failure ends the tenure and not only one call."""
         self._waiting.put_nowait((record, done := asyncio.get_running_loop().create_future()))
         await done
@@ -105,12 +105,12 @@ class EventWriter:
             finally:
                 done.cancel()
 
-    async def _append(self, record: Record) -> None:
+    async def _append(self, record: LogEntry) -> None:
         if not self._chain.link or self._entries >= LINK_ENTRIES:
             await self._take_over()
         if record.events:
             record.events = self.saved.news(record.events)
-        if record != Record():
+        if record != LogEntry():
             await self._chain.append(encoded(record))
             self._entries += len(record.events) or 1
             self.saved.apply(record)
@@ -139,7 +139,7 @@ class EventWriter:
                 await asyncio.sleep(wait_s)
                 wait_s = min(2 * wait_s, MOST_RETRY_S)
             else:
-                await self._save(Record(delivered=event.id))
+                await self._save(LogEntry(delivered=event.id))
                 wait_s = LEAST_RETRY_S
 
 

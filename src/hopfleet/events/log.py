@@ -16,7 +16,7 @@ MAX_OPEN = 10_000
 MAX_PAGE = 1000
 
 
-class Record(msgspec.Struct, omit_defaults=True):
+class LogEntry(msgspec.Struct, omit_defaults=True):
     events: list[Event] = []
     delivered: int | None = None
 
@@ -49,7 +49,7 @@ class EventLog(msgspec.Struct):
             return cls()
         log = msgspec.msgpack.decode(zlib.decompress(saved[0]), type=cls)
         for record in saved[1:]:
-            log.apply(msgspec.msgpack.decode(zlib.decompress(record), type=Record))
+            log.apply(msgspec.msgpack.decode(zlib.decompress(record), type=LogEntry))
         return log
 
     def news(self, reported: Iterable[Event]) -> list[Event]:
@@ -64,7 +64,7 @@ class EventLog(msgspec.Struct):
                 news.append(replace(event, id=self.latest + len(news) + 1))
         return news
 
-    def apply(self, record: Record) -> None:
+    def apply(self, record: LogEntry) -> None:
         for event in record.events:
             self.latest = event.id
             self.events.append(event)
@@ -93,5 +93,5 @@ class EventLog(msgspec.Struct):
         return bisect_right(self.events, id, key=attrgetter("id"))
 
 
-def encoded(saved: EventLog | Record) -> bytes:
+def encoded(saved: EventLog | LogEntry) -> bytes:
     return zlib.compress(msgspec.msgpack.encode(saved), level=1)

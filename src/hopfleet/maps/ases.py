@@ -31,7 +31,7 @@ def autonomous_system(
     groups = np.full((3, len(crossing) + 1), NONE)
     groups[:2, :-1] = side, np.where(side == NONE, NONE, 2 * len(others) + side // 2)
     groups[2, [*crossing.searchsorted(rows), -1]] = first_link + np.arange(len(rows) + 1)
-    parts = [*names.parts(crossing), Part(names.with_faces(own))]
+    parts = [*names.parts(crossing), Part(names.with_reply_sources(own))]
     pairs, exact = count_loads(index, len(map_.vantages), parts, groups, exact, _behind(index, own))
 
     def border(side: int) -> Border:

@@ -213,7 +213,7 @@ def _index(
         links=links,
         passages=passages,
         siblings=siblings.result(),
-        faces=ix.Faces(),
+        faces=ix.ReplySources(),
         merges=merges.result(),
         aliases=aliases,
         stand_ins=stand_ins,

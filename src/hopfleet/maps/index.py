@@ -363,7 +363,7 @@ class Siblings:
 
 
 @dataclass(frozen=True)
-class Faces:
+class ReplySources:
     key: Array = field(default_factory=_no_rows)  # vantage, address
     face: Array = field(default_factory=_no_rows)
 
@@ -401,7 +401,7 @@ class Nodes:
     """By address. This table and the next ten are from `building/branching`."""
 
     node: Array = field(default_factory=_no_rows)  # the lowest address that leads on alike
-    has_faces: Array = field(default_factory=_no_rows)  # only `Faces` says whom it answers
+    has_faces: Array = field(default_factory=_no_rows)  # only `ReplySources` says whom it answers
 
 
 @dataclass(frozen=True)
@@ -550,7 +550,7 @@ class Index:
     links: Links
     passages: Passages
     siblings: Siblings
-    faces: Faces
+    faces: ReplySources
     merges: Merges
     aliases: Aliases
     # A map may lack the tables from here on.

@@ -51,7 +51,7 @@ def _graph(map_: Map, groups: Array, shown: Array, node: Callable[[int, int], Gr
     ends = ix.pair_key(np.minimum(near, far), np.maximum(near, far))
     edges = distinct(ends[(ends >= 0) & (near != far) & (links.doubt == 0)])
     rows = np.flatnonzero((edge := find(edges, ends)) != NONE)
-    parts = [Part(names.with_faces(np.flatnonzero(place == n))) for n in range(len(shown))]
+    parts = [Part(names.with_reply_sources(np.flatnonzero(place == n))) for n in range(len(shown))]
     numbers = np.append(np.arange(len(shown)), len(shown) + edge[rows])
     loads = count_loads(index, len(map_.vantages), [*parts, *names.parts(rows)], numbers[None])
     pairs = loads.pairs.tolist()

@@ -9,7 +9,7 @@ import numpy as np
 from hopfleet.core.addresses import Address
 from hopfleet.core.probes import Method, Outcome, Result
 from hopfleet.maps.arrays import NONE
-from hopfleet.monitor.baseline import Spot, spots_in
+from hopfleet.monitor.baseline import FlowHop, flow_hops_in
 from hopfleet.monitor.courses import Course
 from hopfleet.monitor.wires import Wires
 from hopfleet.planner.probing import Flow, Prober, Unsent
@@ -30,9 +30,9 @@ class Asker:
 
     def __init__(self, prober: Prober, wires: Wires) -> None:
         self._prober, self._wires, self._baseline = prober, wires, wires.baseline
-        self.answers: dict[Spot, Address] = {}  # the latest
+        self.answers: dict[FlowHop, Address] = {}  # the latest
         self._away_until: dict[int, float] = {}
-        self.sightings: dict[Address, Spot] = {}  # the same, the other way round
+        self.sightings: dict[Address, FlowHop] = {}  # the same, the other way round
 
     @property
     def senders(self) -> list[int]:
@@ -40,75 +40,83 @@ class Asker:
         now = self._prober.now
         return [each for each in self._prober.alive if self._away_until.get(each, 0.0) <= now]
 
-    def present(self, spots: Iterable[Spot]) -> list[Spot]:
+    def present(self, flow_hops: Iterable[FlowHop]) -> list[FlowHop]:
         """Those that can be asked just now, each once."""
         alive, flows, blocklist = (
             set(self.senders),
             self._baseline.flows,
             self._prober.blocklist,
         )
-        made = ((each, flows.of_key(*each[:3])) for each in dict.fromkeys(spots))
+        made = ((each, flows.of_key(*each[:3])) for each in dict.fromkeys(flow_hops))
         return [each for each, it in made if it.vantage in alive and it.target not in blocklist]
 
-    def from_elsewhere(self, spot: Spot, count: int) -> list[Spot]:
+    def from_elsewhere(self, flow_hop: FlowHop, count: int) -> list[FlowHop]:
         """New flows toward its prefix, from other vantages as far as there are any."""
         flows, sender = self._baseline.flows, self._baseline.sender
         vantages = np.flatnonzero(np.isin(sender, self.senders)).tolist()
         flows.random.shuffle(vantages)
-        vantages.sort(key=spot.vantage.__eq__)
-        return [flows.other(spot._replace(vantage=each)) for each in islice(cycle(vantages), count)]
+        vantages.sort(key=flow_hop.vantage.__eq__)
+        return [
+            flows.other(flow_hop._replace(vantage=each)) for each in islice(cycle(vantages), count)
+        ]
 
     async def result(
-        self, spot: Spot, guess: Address | None, wait_s: float = 0.0, flow: Flow | None = None
+        self,
+        flow_hop: FlowHop,
+        guess: Address | None,
+        wait_s: float = 0.0,
+        flow: Flow | None = None,
     ) -> Result | None:
         """None if it was not sent."""
-        footprint = [(each, 0.5) for each in (self.answers.get(spot), guess) if each]
+        footprint = [(each, 0.5) for each in (self.answers.get(flow_hop), guess) if each]
         if len(footprint) == 2 and footprint[0] == footprint[1]:
             footprint = [(footprint[0][0], 1.0)]
-        flow = flow or self._baseline.flows.of_key(*spot[:3])
-        result = await self._prober.probe(flow, spot.hop, footprint, ("follow_up",), wait_s)
+        flow = flow or self._baseline.flows.of_key(*flow_hop[:3])
+        result = await self._prober.probe(flow, flow_hop.hop, footprint, ("follow_up",), wait_s)
         if result is None and flow.target not in self._prober.blocklist:
             self._away_until[flow.vantage] = self._prober.now + AWAY_S
         if len(self.answers) > MOST_REMEMBERED:
             self.answers, self.sightings = {}, {}
         if result and result.responder and result.responder != result.target:
-            self.answers[spot], self.sightings[result.responder] = result.responder, spot
+            self.answers[flow_hop], self.sightings[result.responder] = result.responder, flow_hop
         return result
 
-    async def ask(self, spot: Spot, guess: Address | None, tries: int = 1) -> Address | None:
+    async def ask(self, flow_hop: FlowHop, guess: Address | None, tries: int = 1) -> Address | None:
         """Who answers. A silence is asked again, up to `tries` times in all."""
         for tried in range(tries):
-            if (result := await self.result(spot, guess, PATIENT_S * (tried > 0))) is None:
+            if (result := await self.result(flow_hop, guess, PATIENT_S * (tried > 0))) is None:
                 raise Unsent
             if result.responder:
                 return result.responder
         return None
 
-    async def results(self, asked: Iterable[tuple[Spot, Address | None]]) -> list[Result | None]:
+    async def results(self, asked: Iterable[tuple[FlowHop, Address | None]]) -> list[Result | None]:
         return await self._prober.tasks.gather(self.result(*each) for each in asked)
 
-    async def repeat(self, spot: Spot, guess: Address, times: int) -> Counter[Address]:
+    async def repeat(self, flow_hop: FlowHop, guess: Address, times: int) -> Counter[Address]:
         """Who answers, and how often. They go slowly, as a router may be tighter than is known."""
         answers = []
         for _ in range(times):
             pause = self._prober.sleep(REPEAT_S)
-            answers.append(await self.ask(spot, guess))
+            answers.append(await self.ask(flow_hop, guess))
             await pause
         return Counter(filter(None, answers))
 
-    async def trace(self, spot: Spot) -> Course:
-        """A tight router would hold it up, and is asked only beside the spot or at the end."""
-        baseline, flow = self._baseline, self._baseline.flows.of_key(*spot[:3])
-        listed, before = baseline.listed(spot), baseline.measured(spot)
+    async def trace(self, flow_hop: FlowHop) -> Course:
+        """A tight router would hold it up, and is asked only beside the flow hop or at the end."""
+        baseline, flow = self._baseline, self._baseline.flows.of_key(*flow_hop[:3])
+        listed, before = baseline.listed(flow_hop), baseline.measured(flow_hop)
         guesses = {hop: baseline.address(id) for id, hop in listed.items()} | before
-        length, asked, results = max(spot.hop, *guesses, 0), 0, list[Result]()
+        length, asked, results = max(flow_hop.hop, *guesses, 0), 0, list[Result]()
 
         spared = {
-            hop for id, hop in listed.items() if baseline.is_tight[id] and abs(hop - spot.hop) > 1
+            hop
+            for id, hop in listed.items()
+            if baseline.is_tight[id] and abs(hop - flow_hop.hop) > 1
         }
 
         async def ask(hops: Iterable[int], wait_s: float = 0.0) -> None:
-            asks = (self.result(spot.at(hop), guesses.get(hop), wait_s, flow) for hop in hops)
+            asks = (self.result(flow_hop.at(hop), guesses.get(hop), wait_s, flow) for hop in hops)
             if None in (got := await self._prober.tasks.gather(asks)):
                 raise Unsent
             results.extend(filter(None, got))
@@ -130,23 +138,23 @@ class Asker:
             hops.setdefault(distance(refusal), refusal.responder)
         last = flow.results.get(trace.top)
         ending = bool(trace.arrival), bool(refusal), bool(trace.turn), last.rtt_ms if last else None
-        return Course(self._wires, spot, before, listed, dict(sorted(hops.items())), *ending)
+        return Course(self._wires, flow_hop, before, listed, dict(sorted(hops.items())), *ending)
 
-    async def traces(self, spots: Iterable[Spot]) -> list[Course]:
+    async def traces(self, flow_hops: Iterable[FlowHop]) -> list[Course]:
         """Of those that could be sent."""
 
-        async def trace(spot: Spot) -> Course | None:
+        async def trace(flow_hop: FlowHop) -> Course | None:
             try:
-                return await self.trace(spot)
+                return await self.trace(flow_hop)
             except Unsent:
                 return None
 
-        return list(filter(None, await self._prober.tasks.gather(map(trace, spots))))
+        return list(filter(None, await self._prober.tasks.gather(map(trace, flow_hops))))
 
     async def without_outages(self, courses: list[Course]) -> list[Course]:
         """Leave out those that fall short because their vantage gets nowhere. A router at which
         two vantages stop is neither's own."""
-        stops = {(each.spot.vantage, each.stop) for each in courses if each.stop != NONE}
+        stops = {(each.flow_hop.vantage, each.stop) for each in courses if each.stop != NONE}
         shared = {stop for stop, count in Counter(it for _, it in stops).items() if count > 1}
         doubted = [each for each in courses if each.falls_short and each.stop not in shared]
         hearing = await self._prober.tasks.gather(map(self._hears_beyond, doubted))
@@ -155,29 +163,32 @@ class Asker:
 
     async def _hears_beyond(self, course: Course) -> bool:
         """Whether its vantage gets further toward other origins, if it ever did."""
-        origin, spots = self._baseline.origin, self._wires.witnesses.ravel()
-        rows = np.flatnonzero(spots["vantage"] == course.spot.vantage)
-        rows = rows[spots["hop"][rows] > course.top]
-        rows = rows[origin[spots["prefix"][rows]] != origin[course.spot.prefix]]
+        origin, flow_hops = self._baseline.origin, self._wires.witnesses.ravel()
+        rows = np.flatnonzero(flow_hops["vantage"] == course.flow_hop.vantage)
+        rows = rows[flow_hops["hop"][rows] > course.top]
+        rows = rows[origin[flow_hops["prefix"][rows]] != origin[course.flow_hop.prefix]]
         if not len(rows):
             return course.top > 0
         rows = rows[self._baseline.flows.random.choices(range(len(rows)), k=CONTROLS)]
         guesses = map(
             self._baseline.address, self._wires.far[rows // self._wires.witnesses.shape[1]]
         )
-        results = await self.results(zip(spots_in(spots[rows]), guesses, strict=True))
+        results = await self.results(zip(flow_hops_in(flow_hops[rows]), guesses, strict=True))
         return any(
             it and it.responder and it.responder not in course.hops.values() for it in results
         )
 
-    async def way_into(self, spot: Spot, address: Address) -> Address | None:
+    async def way_into(self, flow_hop: FlowHop, address: Address) -> Address | None:
         """The router that lies just before an address for probes to that address itself, from the
         vantage of a flow that met it."""
         flow = Flow(
-            self._baseline.sender.item(spot.vantage), Method.ICMP, address, spot.key & 0xFFFF
+            self._baseline.sender.item(flow_hop.vantage),
+            Method.ICMP,
+            address,
+            flow_hop.key & 0xFFFF,
         )
         flow.purpose, last = None, None
-        for hop in range(max(spot.hop - 2, 1), spot.hop + 2):
+        for hop in range(max(flow_hop.hop - 2, 1), flow_hop.hop + 2):
             result = await self._prober.probe(flow, hop, (), ("follow_up", "direct"))
             if result and result.outcome is Outcome.TIME_EXCEEDED:
                 last = result.responder

@@ -20,31 +20,31 @@ from hopfleet.maps.paths import infer, replies_of
 from hopfleet.maps.reader import Map
 from hopfleet.planner.probing import Flow, Flows
 
-SPOT = np.dtype([("vantage", "i2"), ("prefix", "i4"), ("key", "u4"), ("hop", "i2")])
+FLOW_HOP = np.dtype([("vantage", "i2"), ("prefix", "i4"), ("key", "u4"), ("hop", "i2")])
 
 LOOP_HOPS = 4  # past the last one, that a probe may go into a loop: some double it at each turn
 
 Hops: TypeAlias = dict[int, Address]  # the routers of one flow, by hop
 
 
-class Spot(NamedTuple):
-    """One hop of one flow. In an array of SPOT, hop 0 marks an empty place."""
+class FlowHop(NamedTuple):
+    """One hop of one flow. In an array of FLOW_HOP, hop 0 marks an empty place."""
 
     vantage: int
     prefix: int
     key: int  # as in `Flow.key`
     hop: int
 
-    def at(self, hop: int) -> "Spot":
+    def at(self, hop: int) -> "FlowHop":
         return self._replace(hop=hop)
 
 
-def spots_in(array: Array) -> list[Spot]:
-    return [Spot(*each) for each in array[array["hop"] > 0].tolist()]
+def flow_hops_in(array: Array) -> list[FlowHop]:
+    return [FlowHop(*each) for each in array[array["hop"] > 0].tolist()]
 
 
-def spot_array(*columns: Array) -> Array:
-    return np.asarray(np.rec.fromarrays(columns, dtype=SPOT))
+def flow_hop_array(*columns: Array) -> Array:
+    return np.asarray(np.rec.fromarrays(columns, dtype=FLOW_HOP))
 
 
 class Baseline:
@@ -94,22 +94,22 @@ class Baseline:
                 rates[[*self.identities([address])]] = rate
         return rates.take(self.identity)
 
-    def allows(self, spots: Array) -> Array:
+    def allows(self, flow_hops: Array) -> Array:
         """The operator may have chosen another address, and then the old one is off limits."""
-        targets, target = self.job.targets, self.target[spots["prefix"]]
-        old = octets(self.index.prefixes.address[spots["prefix"]]).view(">u8")
+        targets, target = self.job.targets, self.target[flow_hops["prefix"]]
+        old = octets(self.index.prefixes.address[flow_hops["prefix"]]).view(">u8")
         new = targets.address[target].view(">u8")
-        differing = (old[:, 1] >> 16 << 16 | spots["key"] >> 16) ^ new[:, 1]
+        differing = (old[:, 1] >> 16 << 16 | flow_hops["key"] >> 16) ^ new[:, 1]
         is_near = (old[:, 0] == new[:, 0]) & (differing >> targets.free_bits[target] == 0)
-        allowed: Array = is_near & (target != NONE) & (self.sender[spots["vantage"]] != NONE)
-        table, prefix = self.index.prefixes, spots["prefix"]
-        allowed &= ~table.loops(prefix) | (spots["hop"] - LOOP_HOPS <= table.hop[prefix])
+        allowed: Array = is_near & (target != NONE) & (self.sender[flow_hops["vantage"]] != NONE)
+        table, prefix = self.index.prefixes, flow_hops["prefix"]
+        allowed &= ~table.loops(prefix) | (flow_hops["hop"] - LOOP_HOPS <= table.hop[prefix])
         return allowed
 
-    def spots_of(self, rows: Array) -> Array:
+    def flow_hops_of(self, rows: Array) -> Array:
         """Of these replies."""
         key, flows = self.index.replies.key[rows], self.index.replies.flow_key[rows]
-        return spot_array(ix.vantage_of(key), ix.high(key), flows, ix.hop_of(key))
+        return flow_hop_array(ix.vantage_of(key), ix.high(key), flows, ix.hop_of(key))
 
     def address(self, id: int) -> Address:
         return self.index.addresses.address[id : id + 1].tobytes()
@@ -124,22 +124,22 @@ class Baseline:
         """Of those that the map has."""
         return {int(self.identity[id]) for id in map(self.id, addresses) if id != NONE}
 
-    def measured(self, spot: Spot) -> Hops:
+    def measured(self, flow_hop: FlowHop) -> Hops:
         """What the round heard from this very flow."""
-        replies, rows = self.index.replies, self._replies_of(spot)
+        replies, rows = self.index.replies, self._replies_of(flow_hop)
         addresses = packed(self.index.addresses.address[replies.address[rows]])
         return dict(zip(replies.hop(rows).tolist(), addresses, strict=True))
 
-    def least_ms(self, spot: Spot) -> float:
+    def least_ms(self, flow_hop: FlowHop) -> float:
         """Its quickest round trip in the round."""
-        replies, rows = self.index.replies, self._replies_of(spot)
-        return float(replies.rtt_ms[rows[replies.hop(rows) == spot.hop]].min())
+        replies, rows = self.index.replies, self._replies_of(flow_hop)
+        return float(replies.rtt_ms[rows[replies.hop(rows) == flow_hop.hop]].min())
 
-    def _replies_of(self, spot: Spot) -> Array:
+    def _replies_of(self, flow_hop: FlowHop) -> Array:
         replies = self.index.replies
-        rows = replies_of(replies, *_pairs([spot]))[1][: len(replies.flow_key)]
+        rows = replies_of(replies, *_pairs([flow_hop]))[1][: len(replies.flow_key)]
         is_hop = replies.outcome(rows) == Outcome.TIME_EXCEEDED
-        return np.compress(is_hop & (replies.flow_key[rows] == spot.key), rows)
+        return np.compress(is_hop & (replies.flow_key[rows] == flow_hop.key), rows)
 
     def prefix_text(self, prefix: int) -> str:
         return self.map.prefix_texts(np.array([prefix]))[0]
@@ -151,28 +151,32 @@ class Baseline:
         origin = int(self.origin[prefix])
         return f"AS{origin}" if origin > 0 else self.prefix_text(-1 - origin)
 
-    def listed(self, spot: Spot) -> dict[int, int]:
+    def listed(self, flow_hop: FlowHop) -> dict[int, int]:
         """The addresses on any branch of its pair's path, each with its nearest hop."""
-        places, addresses = listed(infer(self.index, *_pairs([spot])))
+        places, addresses = listed(infer(self.index, *_pairs([flow_hop])))
         return dict(zip(addresses[::-1].tolist(), (places[::-1] + 1).tolist(), strict=True))
 
-    def witnesses(self, answers: dict[Spot, Address]) -> tuple[Witness, ...]:
-        def witness(spot: Spot) -> Witness:
-            name, flow = self.map.vantages[spot.vantage].name, self.flows.of_key(*spot[:3])
-            return Witness(name, text(flow.target), flow.number, spot.hop, text(answers[spot]))
+    def witnesses(self, answers: dict[FlowHop, Address]) -> tuple[Witness, ...]:
+        def witness(flow_hop: FlowHop) -> Witness:
+            name, flow = self.map.vantages[flow_hop.vantage].name, self.flows.of_key(*flow_hop[:3])
+            return Witness(
+                name, text(flow.target), flow.number, flow_hop.hop, text(answers[flow_hop])
+            )
 
         return tuple(map(witness, answers))
 
-    def spots_for(self, witnesses: Sequence[Witness]) -> dict[Spot, Address]:
+    def flow_hops_for(self, witnesses: Sequence[Witness]) -> dict[FlowHop, Address]:
         """Those that can still be sent, with their old answers. They may be of an earlier map."""
-        spots = {}
+        flow_hops = {}
         for each in witnesses:
             target, vantage = parse(each.target), self.map.vantage_ids.get(each.vantage, NONE)
             prefix = int(self.map.longest(keys_of([Prefix(target, 128)]))[0])
-            spot = Spot(vantage, prefix, int.from_bytes(target[14:]) << 16 | each.flow, each.hop)
-            if NONE not in spot and self.allows(np.array([spot], SPOT))[0]:
-                spots[spot] = parse(each.address)
-        return spots
+            flow_hop = FlowHop(
+                vantage, prefix, int.from_bytes(target[14:]) << 16 | each.flow, each.hop
+            )
+            if NONE not in flow_hop and self.allows(np.array([flow_hop], FLOW_HOP))[0]:
+                flow_hops[flow_hop] = parse(each.address)
+        return flow_hops
 
 
 class _Flows(Flows):
@@ -187,14 +191,16 @@ class _Flows(Flows):
         flow.prefix, flow.purpose = NO_PREFIX, None
         return flow
 
-    def other(self, spot: Spot) -> Spot:
+    def other(self, flow_hop: FlowHop) -> FlowHop:
         """The same hop of a new flow of its pair."""
-        key = self.keys(self._target[spot.prefix : spot.prefix + 1])
-        return spot._replace(key=key.item())
+        key = self.keys(self._target[flow_hop.prefix : flow_hop.prefix + 1])
+        return flow_hop._replace(key=key.item())
 
 
-def _pairs(spots: Sequence[Spot]) -> tuple[Array, Array]:
-    return np.array([each.vantage for each in spots]), np.array([each.prefix for each in spots])
+def _pairs(flow_hops: Sequence[FlowHop]) -> tuple[Array, Array]:
+    return np.array([each.vantage for each in flow_hops]), np.array(
+        [each.prefix for each in flow_hops]
+    )
 
 
 def _grouped(*lowest: Array) -> Array:

@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable, Iterable
 from hopfleet.maps.arrays import NONE
 from hopfleet.monitor import locating
 from hopfleet.monitor.asking import Asker
-from hopfleet.monitor.baseline import Spot
+from hopfleet.monitor.baseline import FlowHop
 from hopfleet.monitor.crossings import Crossings
 from hopfleet.monitor.failures import Failures
 from hopfleet.monitor.locating import CONVERGENCE_S, Loss
@@ -26,7 +26,7 @@ class Blame:
         crossings: Crossings,
         failures: Failures,
         sweep: Callable[[Iterable[int], float], Awaitable[list[Loss]]],
-        acquit: Callable[[Loss, list[Spot]], None],
+        acquit: Callable[[Loss, list[FlowHop]], None],
     ) -> None:
         self._prober, self._asker, self._crossings = prober, asker, crossings
         self._failures, self._sweep, self._acquit = failures, sweep, acquit
@@ -55,7 +55,7 @@ class Blame:
 
         async def ask() -> None:
             far = baseline.address(loss.far)
-            asks = (self._asker.way_into(each.spot, far) for each in loss.courses)
+            asks = (self._asker.way_into(each.flow_hop, far) for each in loss.courses)
             before = {*map(baseline.id, await self._prober.tasks.gather(asks))} - {NONE}
             loss.is_passable = baseline.router[loss.near] in baseline.router[[*before]]
 
@@ -80,20 +80,22 @@ class Blame:
         asker, baseline = self._asker, loss.wires.baseline
         origins = {
             baseline.origin.item(each.prefix)
-            for each in (loss.spots if loss.is_cut else loss.pairs)
+            for each in (loss.flow_hops if loss.is_cut else loss.pairs)
         }
         is_transit, is_own = len(origins) > 1, baseline.index.addresses.inventory[loss.far] != NONE
         if loss.is_the_end and (is_transit or is_own):
             return True
         if loss.is_cut:
             await self._prober.until(loss.first_seen + CONVERGENCE_S)
-            loss.courses = await asker.traces(each.spot for each in loss.courses) or loss.courses
+            loss.courses = (
+                await asker.traces(each.flow_hop for each in loss.courses) or loss.courses
+            )
         if not loss.is_cut:
             await self._prober.until(loss.first_seen + NARROW_S * (not is_transit))
             return (is_transit or loss.is_bypassed) and not loss.may_be_crossed
         if not loss.is_the_end:
             return is_transit and min(origins) > 0  # without ASes, they may all be one
-        others = await asker.traces(asker.from_elsewhere(loss.spots[0], OTHER_WAYS))
+        others = await asker.traces(asker.from_elsewhere(loss.flow_hops[0], OTHER_WAYS))
         short = [each for each in others if each.falls_short]
         return len(short) < len(others) and all(each.meets(loss.near) for each in short)
 
@@ -110,7 +112,7 @@ class Blame:
         asker, crossings = self._asker, self._crossings
         return bool(
             await asker.without_outages(loss.courses)
-            and not await crossings.among(loss.wire, asker.present(loss.spots), tries=2)
-            and asker.present(loss.spots)
+            and not await crossings.among(loss.wire, asker.present(loss.flow_hops), tries=2)
+            and asker.present(loss.flow_hops)
             and await asker.without_outages(loss.courses)
         )

@@ -11,7 +11,7 @@ from hopfleet.core.addresses import Address, is_identity, text
 from hopfleet.core.events import Event, Kind
 from hopfleet.core.findings import Ending
 from hopfleet.maps.arrays import NONE
-from hopfleet.monitor.baseline import Hops, Spot
+from hopfleet.monitor.baseline import FlowHop, Hops
 from hopfleet.monitor.impact import Touched
 from hopfleet.monitor.wires import Wires
 
@@ -26,7 +26,7 @@ class Times(NamedTuple):
 @dataclass(frozen=True, eq=False)
 class Course:
     wires: Wires
-    spot: Spot
+    flow_hop: FlowHop
     before: Hops  # what the round heard from this flow
     listed: dict[int, int]  # as from `Baseline.listed`
     hops: Hops
@@ -58,7 +58,7 @@ class Course:
     def falls_short(self) -> bool:
         """Whether it no longer gets to the end. One router's silence may be its rate limit."""
         table, last = self.wires.baseline.index.prefixes, self.ids.get(self.top, NONE)
-        ending, end = table.ending[self.spot.prefix], int(table.last_hop[self.spot.prefix])
+        ending, end = table.ending[self.flow_hop.prefix], int(table.last_hop[self.flow_hop.prefix])
         if self.arrives or (end != NONE and self.meets(end)):
             return False
         lacking = max(self.listed.values(), default=0) - self.top
@@ -83,7 +83,7 @@ class Course:
     @cached_property
     def named(self) -> Hops:
         """Its routers that answer from an address of their own."""
-        target = self.wires.baseline.flows.of_key(*self.spot[:3]).target
+        target = self.wires.baseline.flows.of_key(*self.flow_hop[:3]).target
         return {hop: it for hop, it in self.hops.items() if is_identity(it) and it != target}
 
     @property
@@ -94,19 +94,23 @@ class Course:
         ]
 
     @property
-    def lost_answer(self) -> tuple[Spot, Address] | None:
+    def lost_answer(self) -> tuple[FlowHop, Address] | None:
         """The round's furthest, if it no longer gets so far."""
         hop = max(self.before, default=0)
         return (
-            (self.spot.at(hop), self.before[hop]) if hop > max(self.top - self.loops, 0) else None
+            (self.flow_hop.at(hop), self.before[hop])
+            if hop > max(self.top - self.loops, 0)
+            else None
         )
 
-    def crossings(self, wire: int) -> list[Spot]:
+    def crossings(self, wire: int) -> list[FlowHop]:
         """Where it crosses that wire."""
         wires, before = self.wires, 1 + self.wires.gap.item(wire)
         hops = [hop for hop, id in self.ids.items() if id == wires.far[wire] and hop > before]
         return [
-            self.spot.at(hop) for hop in hops if wires.may_start(wire, self.hops.get(hop - before))
+            self.flow_hop.at(hop)
+            for hop in hops
+            if wires.may_start(wire, self.hops.get(hop - before))
         ]
 
     def new_links(self) -> list[tuple[Address, Address]]:
@@ -119,10 +123,10 @@ class Course:
         ]
 
     def hops_gained(self, address: int) -> int | None:
-        """By how many it is longer where it rejoins its path, past what answered at its spot."""
-        at = self.listed.get(address, self.spot.hop)
+        """By how many it is longer where it rejoins its path, past the asked hop's answer."""
+        at = self.listed.get(address, self.flow_hop.hop)
         later = (h - self.listed[id] for h, id in self.ids.items() if self.listed.get(id, 0) >= at)
-        return next((each + at - self.spot.hop for each in later), None)
+        return next((each + at - self.flow_hop.hop for each in later), None)
 
     def meets(self, address: int) -> list[int]:
         """The hops at which what may be that address's router answers."""
@@ -130,9 +134,12 @@ class Course:
         return [h for h, id in self.ids.items() if id != NONE and identity[id] == identity[address]]
 
     def example(self) -> events.Example:
-        baseline, spot = self.wires.baseline, self.spot
-        flow, name = baseline.flows.of_key(*spot[:3]), baseline.map.vantages[spot.vantage].name
-        toward = baseline.prefix_text(spot.prefix), text(flow.target)
+        baseline, flow_hop = self.wires.baseline, self.flow_hop
+        flow, name = (
+            baseline.flows.of_key(*flow_hop[:3]),
+            baseline.map.vantages[flow_hop.vantage].name,
+        )
+        toward = baseline.prefix_text(flow_hop.prefix), text(flow.target)
         return events.Example(name, *toward, written(self.before), written(self.hops), flow.number)
 
     def event(

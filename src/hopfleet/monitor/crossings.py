@@ -4,7 +4,7 @@ from collections.abc import Iterable, Sequence
 from itertools import cycle, islice
 
 from hopfleet.monitor.asking import Asker
-from hopfleet.monitor.baseline import Spot
+from hopfleet.monitor.baseline import FlowHop
 from hopfleet.monitor.wires import Wires
 from hopfleet.planner.probing import Prober, Unsent
 
@@ -16,20 +16,22 @@ class Crossings:
     def __init__(self, prober: Prober, asker: Asker, wires: Wires) -> None:
         self._tasks, self._asker, self._wires = prober.tasks, asker, wires
 
-    async def among(self, wire: int, spots: Iterable[Spot], tries: int = 1) -> list[Spot]:
+    async def among(self, wire: int, flow_hops: Iterable[FlowHop], tries: int = 1) -> list[FlowHop]:
         """Those that cross it now."""
-        spots = list(spots)
-        verdicts = await self._tasks.gather(self._crosses(wire, each, tries) for each in spots)
-        return [spot for spot, crosses in zip(spots, verdicts, strict=True) if crosses]
+        flow_hops = list(flow_hops)
+        verdicts = await self._tasks.gather(self._crosses(wire, each, tries) for each in flow_hops)
+        return [flow_hop for flow_hop, crosses in zip(flow_hops, verdicts, strict=True) if crosses]
 
-    async def of_new_flows(self, wire: int, spots: Sequence[Spot], flows: int) -> list[Spot]:
+    async def of_new_flows(
+        self, wire: int, flow_hops: Sequence[FlowHop], flows: int
+    ) -> list[FlowHop]:
         """A balancer that gains or loses a branch deals all its flows out anew."""
         other = self._wires.baseline.flows.other
-        return await self.among(wire, map(other, islice(cycle(spots), flows)))
+        return await self.among(wire, map(other, islice(cycle(flow_hops), flows)))
 
     async def search(
-        self, wire: int, spots: Sequence[Spot], paths: Sequence[dict[int, int]]
-    ) -> list[Spot]:
+        self, wire: int, flow_hops: Sequence[FlowHop], paths: Sequence[dict[int, int]]
+    ) -> list[FlowHop]:
         """Send new flows until one crosses it, or so many have not that one would have.
 
         Those count that leave its near router by another wire. If none does, all count, by the
@@ -40,7 +42,7 @@ class Crossings:
             it for it in wires.after(wires.near.item(wire)) if any(it in path for path in paths)
         }
         width = max([*path.values()].count(path.get(far, 0)) for path in paths)
-        pairs, sent, passed = cycle(spots), 0, 0
+        pairs, sent, passed = cycle(flow_hops), 0, 0
         while sent < MOST_FLOWS:
             flows = list(map(baseline.flows.other, islice(pairs, FLOWS_AT_ONCE)))
             if found := await self.among(wire, flows):
@@ -53,17 +55,19 @@ class Crossings:
                 break
         return []
 
-    async def sighted(self, wire: int) -> list[Spot]:
+    async def sighted(self, wire: int) -> list[FlowHop]:
         """Any probe may have met its far end."""
-        spot = self._asker.sightings.get(self._wires.baseline.address(self._wires.far.item(wire)))
-        return await self.among(wire, filter(None, [spot]))
+        flow_hop = self._asker.sightings.get(
+            self._wires.baseline.address(self._wires.far.item(wire))
+        )
+        return await self.among(wire, filter(None, [flow_hop]))
 
-    async def _crosses(self, wire: int, spot: Spot, tries: int) -> bool:
+    async def _crosses(self, wire: int, flow_hop: FlowHop, tries: int) -> bool:
         wires, baseline, ask = self._wires, self._wires.baseline, self._asker.ask
         near, far = (baseline.address(end.item(wire)) for end in (wires.near, wires.far))
-        before = spot.at(spot.hop - 1 - wires.gap.item(wire))
+        before = flow_hop.at(flow_hop.hop - 1 - wires.gap.item(wire))
         try:
-            if before.hop < 1 or await ask(spot, far, tries) != far:
+            if before.hop < 1 or await ask(flow_hop, far, tries) != far:
                 return False
             heard = await ask(before, near, tries=2) if wires.needs_near[wire] else None
         except Unsent:

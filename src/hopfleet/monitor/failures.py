@@ -11,7 +11,7 @@ from hopfleet.core.addresses import Address, parse, share_a_link, text
 from hopfleet.core.events import Event, Kind
 from hopfleet.maps.arrays import NONE
 from hopfleet.monitor.asking import Asker
-from hopfleet.monitor.baseline import Spot
+from hopfleet.monitor.baseline import FlowHop
 from hopfleet.monitor.courses import Course, Times
 from hopfleet.monitor.impact import Impact
 from hopfleet.monitor.locating import CONVERGENCE_S, Loss
@@ -64,12 +64,12 @@ class Failures:
             return
         by_flow = groupby(event.witnesses, attrgetter("vantage", "target", "flow"))
         probes = [[*some] for _, some in by_flow]
-        flows = [flow for some in probes if len(flow := baseline.spots_for(some)) == len(some)]
+        flows = [flow for some in probes if len(flow := baseline.flow_hops_for(some)) == len(some)]
         near, far = (baseline.id(parse(end or "::")) for end in (event.near, event.far))
         # A newer map may have that far address only after other routers.
         into = wires.into(far) if NONE not in (near, far) else ()
         own = {wire for wire in into if wires.upstream[wire] == baseline.router[near]}
-        flows += [flow for wire in own for flow in self._answers(wire, wires.spots(wire))]
+        flows += [flow for wire in own for flow in self._answers(wire, wires.flow_hops(wire))]
         settled_at = event.first_seen + CONVERGENCE_S
         self._watch(
             Failure(event, {*own, *wires.back(near, far)}, settled_at, event.flapping), flows
@@ -101,10 +101,10 @@ class Failures:
                 failure.wires.add(loss.wire)
                 failure.losses.append(loss)
                 return True
-        passed = {each.spot: {*each.ids.values()} - {NONE} for each in loss.courses}
+        passed = {each.flow_hop: {*each.ids.values()} - {NONE} for each in loss.courses}
         paths = [
-            self._routers({*path, *passed.get(spot, ())})
-            for spot, path in zip(loss.spots, loss.paths, strict=True)
+            self._routers({*path, *passed.get(flow_hop, ())})
+            for flow_hop, path in zip(loss.flow_hops, loss.paths, strict=True)
         ]
         for failure in self._open.values():
             listing = sum(self._lies_among(failure, routers) for routers in paths)
@@ -119,11 +119,11 @@ class Failures:
         if relief := loss.relief:
             self._new.add(relief[1])
             return self._emit(self._event(Kind.LINK_UP, loss, *relief, [loss.wire]))
-        near = course.before.get(course.spot.hop - 1 - loss.gap)
+        near = course.before.get(course.flow_hop.hop - 1 - loss.gap)
         if near is None or not wires.joins(baseline.id(near), loss.far):
             near = baseline.address(loss.near)
-        spots = dict.fromkeys([course.spot, *wires.spots(loss.wire)])
-        flows = self._answers(loss.wire, [*{each[:3]: each for each in spots}.values()])
+        flow_hops = dict.fromkeys([course.flow_hop, *wires.flow_hops(loss.wire)])
+        flows = self._answers(loss.wire, [*{each[:3]: each for each in flow_hops}.values()])
         own = {loss.wire, *wires.back(loss.near, loss.far)}
         event = self._event(Kind.LINK_DOWN, loss, near, baseline.address(loss.far), own)
         event = replace(event, witnesses=tuple(chain(*map(baseline.witnesses, flows))))
@@ -142,7 +142,7 @@ class Failures:
         self, kind: Kind, loss: Loss, near: Address, far: Address, wires: Collection[int]
     ) -> Event:
         ends = [(self._wires.upstream.item(each), self._wires.far.item(each)) for each in wires]
-        touched = self._impact.across(ends, loss.spots)
+        touched = self._impact.across(ends, loss.flow_hops)
         subject, state = f"link {text(near)} {text(far)}", kind.removeprefix("link_")
         times = Times(loss.last_normal, loss.first_seen)
         event = loss.courses[0].event(kind, subject, state, times, self._prober.now, touched)
@@ -172,12 +172,12 @@ class Failures:
             is_between and (far == ours[1] or loss.last_normal <= failure.settled_at)
         )
 
-    def _answers(self, wire: int, spots: list[Spot]) -> list[Answers]:
+    def _answers(self, wire: int, flow_hops: list[FlowHop]) -> list[Answers]:
         wires, baseline = self._wires, self._wires.baseline
-        flows = [{spot: baseline.address(wires.far.item(wire))} for spot in spots]
+        flows = [{flow_hop: baseline.address(wires.far.item(wire))} for flow_hop in flow_hops]
         if not wires.needs_near[wire]:
             return flows
-        nears = [spot.at(spot.hop - 1 - wires.gap.item(wire)) for spot in spots]
+        nears = [flow_hop.at(flow_hop.hop - 1 - wires.gap.item(wire)) for flow_hop in flow_hops]
         heard = [baseline.measured(each).get(each.hop) for each in nears]
         usual = baseline.address(wires.near.item(wire))
         return [it | {at: a or usual} for it, at, a in zip(flows, nears, heard, strict=True)]

@@ -11,7 +11,7 @@ from hopfleet.maps.arrays import NONE, Array, distinct
 from hopfleet.maps.inference.listed import listed
 from hopfleet.maps.inference.walk import WIDTH, chunks
 from hopfleet.maps.paths import infer
-from hopfleet.monitor.baseline import Baseline, Spot
+from hopfleet.monitor.baseline import Baseline, FlowHop
 
 SAMPLED_PAIRS = 100_000
 
@@ -22,9 +22,11 @@ class Touched(NamedTuple):
     prefixes: int
 
 
-def scaled(total: int, changed: Sequence[Spot], tried: Sequence[Spot], trait: str) -> int:
+def scaled(total: int, changed: Sequence[FlowHop], tried: Sequence[FlowHop], trait: str) -> int:
     """The vantages or prefixes that a change touches, by a sample of them."""
-    some, every = (len({getattr(each, trait) for each in spots}) for spots in (changed, tried))
+    some, every = (
+        len({getattr(each, trait) for each in flow_hops}) for flow_hops in (changed, tried)
+    )
     return total * some // every
 
 
@@ -46,16 +48,18 @@ class Impact:
         weights = self.sizes[self._class[ix.low(self._key)]] / (each * len(baseline.origin))
         self.share = np.bincount(ix.high(self._key), weights, len(baseline.router))  # by address
 
-    def pairs_across(self, address: int, senders: Sequence[int], most: int) -> list[Spot]:
+    def pairs_across(self, address: int, senders: Sequence[int], most: int) -> list[FlowHop]:
         """Some from these of the job's vantages whose paths list it. Their flows may miss it."""
         baseline, pairs = self._baseline, self._through(np.array([address]))
         pairs = pairs[np.isin(baseline.sender[self._vantage[pairs]], senders)]
         pairs = pairs[baseline.target[self._class[pairs]] != NONE]
         drawn = pairs[baseline.flows.random.sample(range(len(pairs)), min(most, len(pairs)))]
-        spots = [Spot(self._vantage.item(each), self._class.item(each), 0, 0) for each in drawn]
-        return [each.at(baseline.listed(each)[address]) for each in spots]
+        flow_hops = [
+            FlowHop(self._vantage.item(each), self._class.item(each), 0, 0) for each in drawn
+        ]
+        return [each.at(baseline.listed(each)[address]) for each in flow_hops]
 
-    def across(self, wires: Collection[tuple[int, int]], seen: Sequence[Spot]) -> Touched:
+    def across(self, wires: Collection[tuple[int, int]], seen: Sequence[FlowHop]) -> Touched:
         """Of each (upstream router, far address). The sample may miss what was `seen` there."""
         router = self._baseline.router
         crossing = [

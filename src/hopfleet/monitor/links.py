@@ -12,7 +12,7 @@ from hopfleet.core.tasks import Task, Turnstile
 from hopfleet.maps.arrays import NONE, Array
 from hopfleet.monitor import locating
 from hopfleet.monitor.asking import Asker
-from hopfleet.monitor.baseline import Spot
+from hopfleet.monitor.baseline import FlowHop
 from hopfleet.monitor.blame import Blame
 from hopfleet.monitor.crossings import Crossings
 from hopfleet.monitor.failures import Failure, Failures
@@ -44,7 +44,7 @@ class Links:
         wires: Wires,
         impact: Impact,
         emit: Callable[[Event], None],
-        suspect: Callable[[Spot, Address], None],
+        suspect: Callable[[FlowHop, Address], None],
         strayed: Container[int],
     ) -> None:
         self._prober, self._asker, self._wires, self._suspect = gate.prober, asker, wires, suspect
@@ -57,13 +57,13 @@ class Links:
         self._strayed = strayed
         self._turnstile = Turnstile(gate.prober.tasks, MOST_CHECKS)
         self._checks: dict[int, Task[None]] = {}
-        self._lapsed: dict[int, set[Spot]] = {}  # witnesses that left while it still worked
+        self._lapsed: dict[int, set[FlowHop]] = {}  # witnesses that left while it still worked
         self._lost: dict[int, Loss] = {}
         self.sentinels = it = Sentinels(gate, "sentinel", 2 * len(wires), self._alarm)
         it.expected[:], it.by_router[len(wires) :] = np.append(wires.far, wires.near), True
         it.period_s[:] = np.tile(np.where(self._is_favoured(), BUSY_PERIOD_S, PERIOD_S), 2)
-        it.spot[:] = np.tile(wires.first, 2)
-        it.spot["hop"][len(wires) :] -= 1 + wires.gap
+        it.flow_hop[:] = np.tile(wires.first, 2)
+        it.flow_hop["hop"][len(wires) :] -= 1 + wires.gap
         self._is_watched = is_watched = wires.first["hop"] > 0
         it.begin(np.flatnonzero(np.append(is_watched, is_watched & wires.needs_near)))
 
@@ -129,16 +129,18 @@ class Links:
     async def _examine(self, wire: int, seen_at: float) -> Loss | None:
         """Look ever harder for a flow that crosses it, which becomes its sentinel."""
         wires, asker, crossings, began = self._wires, self._asker, self._crossings, self._prober.now
-        own, far = self.sentinels.spot_of(wire), wires.baseline.address(wires.far.item(wire))
+        own, far = self.sentinels.flow_hop_of(wire), wires.baseline.address(wires.far.item(wire))
         if await crossings.among(wire, asker.present([own])):
             self.sentinels.normal_at[self._rows(wire)] = began
             return None
         standing = asker.present([own, *self._standing(wire)])
-        others = [each for each in asker.present([*standing, *wires.spots(wire)]) if each != own]
+        others = [
+            each for each in asker.present([*standing, *wires.flow_hops(wire)]) if each != own
+        ]
         found = await crossings.among(wire, tried := others[:FIRST_WITNESSES])
         found = found or await crossings.among(wire, (tried := others)[FIRST_WITNESSES:])
         courses = [] if found else await asker.traces(self._best_known(wire, standing)[:TRACED])
-        found = found or [spot for each in courses for spot in each.crossings(wire)]
+        found = found or [flow_hop for each in courses for flow_hop in each.crossings(wire)]
         # The map no longer tells who crosses a wire that flows have left before.
         pairs = standing + (
             [] if found or (standing and self._lapsed.get(wire)) else self._listing(wire)
@@ -148,48 +150,52 @@ class Links:
             self._move(wire, found[0], began)
             if own not in found and own in standing:
                 lapsed = {*self._lapsed.get(wire, ()), own, *tried}.difference(found)
-                self._lapsed[wire] = lapsed.intersection(wires.spots(wire))
+                self._lapsed[wire] = lapsed.intersection(wires.flow_hops(wire))
                 self._suspect(own, far)
             return None
         heard = await asker.without_outages(courses)
         if not heard or all(map(locating.is_merely_mute, heard)):
             return None
-        deaf = {each.spot.vantage for each in courses if each not in heard}
-        spots = [each for each in standing if each.vantage not in deaf] or [heard[0].spot]
+        deaf = {each.flow_hop.vantage for each in courses if each not in heard}
+        flow_hops = [each for each in standing if each.vantage not in deaf] or [heard[0].flow_hop]
         origin = wires.baseline.origin.item
-        pairs = [each for each in pairs if origin(each.prefix) not in self._strayed] or spots[:1]
-        return Loss(wires, wire, self._normal_at(wire), seen_at, spots, heard, pairs)
+        pairs = [each for each in pairs if origin(each.prefix) not in self._strayed] or flow_hops[
+            :1
+        ]
+        return Loss(wires, wire, self._normal_at(wire), seen_at, flow_hops, heard, pairs)
 
-    def _listing(self, wire: int) -> list[Spot]:
+    def _listing(self, wire: int) -> list[FlowHop]:
         """Some pairs that the map takes to cross it."""
         wires = self._wires
-        spots = self._impact.pairs_across(wires.far.item(wire), self._asker.senders, NEW_FLOWS)
-        return [each for each in spots if wire in wires.on(wires.baseline.listed(each))]
+        flow_hops = self._impact.pairs_across(wires.far.item(wire), self._asker.senders, NEW_FLOWS)
+        return [each for each in flow_hops if wire in wires.on(wires.baseline.listed(each))]
 
-    def _standing(self, wire: int) -> list[Spot]:
-        return [each for each in self._wires.spots(wire) if each not in self._lapsed.get(wire, ())]
+    def _standing(self, wire: int) -> list[FlowHop]:
+        return [
+            each for each in self._wires.flow_hops(wire) if each not in self._lapsed.get(wire, ())
+        ]
 
-    def _move(self, wire: int, far: Spot, crossed_at: float) -> None:
+    def _move(self, wire: int, far: FlowHop, crossed_at: float) -> None:
         near = far.at(far.hop - 1 - self._wires.gap.item(wire))
-        self.sentinels.spot[[wire, wire + len(self._wires)]] = [far, near]
+        self.sentinels.flow_hop[[wire, wire + len(self._wires)]] = [far, near]
         self.sentinels.normal_at[self._rows(wire)] = crossed_at
 
     async def _follow(self, loss: Loss) -> None:
         """Find the cause, and then wait for the wire to come into use again."""
         if loss.explained and not await loss.explained:
-            self._suspect(loss.courses[0].spot, self._wires.baseline.address(loss.far))
-        for spot in cycle(dict.fromkeys([*loss.spots, *self._wires.spots(loss.wire)])):
+            self._suspect(loss.courses[0].flow_hop, self._wires.baseline.address(loss.far))
+        for flow_hop in cycle(dict.fromkeys([*loss.flow_hops, *self._wires.flow_hops(loss.wire)])):
             await self._prober.sleep(self.sentinels.period_s.item(loss.wire))
             if not self._stands(loss):
                 return
-            crosses = await self._crossings.among(loss.wire, self._asker.present([spot]))
+            crosses = await self._crossings.among(loss.wire, self._asker.present([flow_hop]))
             if crosses:
                 self._revive(loss, crosses)
 
     def _stands(self, loss: Loss) -> bool:
         return self._lost.get(loss.wire) is loss
 
-    def _revive(self, loss: Loss, crossing: Sequence[Spot] = ()) -> None:
+    def _revive(self, loss: Loss, crossing: Sequence[FlowHop] = ()) -> None:
         if self._stands(loss):
             if crossing:
                 self._move(loss.wire, crossing[0], self._prober.now)
@@ -203,15 +209,19 @@ class Links:
 
     async def _restore_witnesses(self, failure: Failure) -> None:
         listed = self._wires.baseline.listed
-        for n, spots in enumerate(list(filter(None, self._lapsed.values()))):
-            spots -= {each for each in spots if self.failures.lies_on(failure, listed(each))}
+        for n, flow_hops in enumerate(list(filter(None, self._lapsed.values()))):
+            flow_hops -= {
+                each for each in flow_hops if self.failures.lies_on(failure, listed(each))
+            }
             if n % RESTORED_AT_ONCE == 0:
                 await self._prober.sleep(0)
 
-    def _best_known(self, wire: int, spots: list[Spot]) -> list[Spot]:
+    def _best_known(self, wire: int, flow_hops: list[FlowHop]) -> list[FlowHop]:
         """First, each vantage's flow of which the round has measured both ends, and the most."""
-        hops = {each: self._wires.baseline.measured(each) for each in spots}
+        hops = {each: self._wires.baseline.measured(each) for each in flow_hops}
         gap = self._wires.gap.item(wire)
-        spots = sorted(spots, key=lambda it: (it.hop - 1 - gap not in hops[it], -len(hops[it])))
-        firsts = {each.vantage: each for each in reversed(spots)}
-        return sorted(spots, key=lambda each: firsts[each.vantage] != each)
+        flow_hops = sorted(
+            flow_hops, key=lambda it: (it.hop - 1 - gap not in hops[it], -len(hops[it]))
+        )
+        firsts = {each.vantage: each for each in reversed(flow_hops)}
+        return sorted(flow_hops, key=lambda each: firsts[each.vantage] != each)

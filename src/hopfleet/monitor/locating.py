@@ -11,7 +11,7 @@ from itertools import chain
 from hopfleet.core.addresses import Address, share_a_link
 from hopfleet.core.tasks import Task
 from hopfleet.maps.arrays import NONE
-from hopfleet.monitor.baseline import Spot
+from hopfleet.monitor.baseline import FlowHop
 from hopfleet.monitor.courses import Course
 from hopfleet.monitor.wires import Wires
 
@@ -28,9 +28,9 @@ class Loss:
     wire: int
     last_normal: float
     first_seen: float
-    spots: list[Spot]  # that crossed it until then
+    flow_hops: list[FlowHop]  # that crossed it until then
     courses: list[Course]  # of a few of those
-    pairs: list[Spot]  # those, and others that the map takes to have crossed it
+    pairs: list[FlowHop]  # those, and others that the map takes to have crossed it
     is_passable: bool = False  # probes to its far address still come by its near router
     trial: Task[None] | None = None  # that finds that out
     verdict: Task[bool] | None = None  # whether it is borne out; a failure is announced then
@@ -39,7 +39,7 @@ class Loss:
     def __post_init__(self) -> None:
         wires, wire = self.wires, self.wire
         self.near, self.far, self.gap = (int(c[wire]) for c in (wires.near, wires.far, wires.gap))
-        self.paths = list(map(wires.baseline.listed, self.spots))
+        self.paths = list(map(wires.baseline.listed, self.flow_hops))
         self.ways = [wires.on(path) | {wire} for path in self.paths]
 
     @property
@@ -125,8 +125,8 @@ class Loss:
 
 
 def is_merely_mute(course: Course) -> bool:
-    """Whether nothing but the silence of its spot's router speaks for a change."""
-    hop = course.spot.hop
+    """Whether nothing but the silence of its flow hop's router speaks for a change."""
+    hop = course.flow_hop.hop
     is_alike = not course.differing and {hop - 1, hop + 1}.isdisjoint(course.strange)
     return is_alike and (hop not in course.hops or hop in course.before) and not course.falls_short
 

@@ -12,7 +12,7 @@ from hopfleet.core.events import Event, Kind, Reading
 from hopfleet.core.job import Job
 from hopfleet.maps.reader import Map
 from hopfleet.monitor.asking import Asker
-from hopfleet.monitor.baseline import Baseline, Spot
+from hopfleet.monitor.baseline import Baseline, FlowHop
 from hopfleet.monitor.impact import Impact
 from hopfleet.monitor.links import Links
 from hopfleet.monitor.outages import Outages
@@ -78,8 +78,8 @@ class Monitor:
                 tick()
             await self._gate.prober.sleep(TICK_S)
 
-    def _suspect(self, spot: Spot, expected: Address) -> None:
-        self._routes.suspect(spot, expected)
+    def _suspect(self, flow_hop: FlowHop, expected: Address) -> None:
+        self._routes.suspect(flow_hop, expected)
 
     def _emit(self, event: Event) -> None:
         """What no sentinel has seen as it was, the round has."""

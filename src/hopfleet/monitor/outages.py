@@ -9,7 +9,7 @@ from hopfleet.core.addresses import Address, text
 from hopfleet.core.events import Event, Kind
 from hopfleet.maps.arrays import NONE
 from hopfleet.monitor.asking import Asker
-from hopfleet.monitor.baseline import Spot
+from hopfleet.monitor.baseline import FlowHop
 from hopfleet.monitor.courses import Course, Times
 from hopfleet.monitor.impact import Touched, scaled
 from hopfleet.monitor.samples import Samples
@@ -30,7 +30,7 @@ class Outages:
         self._within: dict[int, str] = {}  # by origin that is gone altogether: the subject
 
     def resume(self, event: Event) -> None:
-        if answers := self._baseline.spots_for(event.witnesses):
+        if answers := self._baseline.flow_hops_for(event.witnesses):
             self._open[event.subject] = event
             self._prober.tasks.spawn(self._await_return(event, answers))
 
@@ -39,10 +39,10 @@ class Outages:
 
     async def confirm(self, first: Course, times: Times, link: Event | None) -> None:
         """`first` falls short, perhaps at a `link` that is down."""
-        asker, baseline, prefix = self._asker, self._baseline, first.spot.prefix
-        spots = asker.from_elsewhere(first.spot, OTHER_VANTAGES)
-        spots += asker.present(self._samples.around(prefix, OTHER_PREFIXES, self._random))
-        courses = await asker.without_outages([first, *await asker.traces(spots)])
+        asker, baseline, prefix = self._asker, self._baseline, first.flow_hop.prefix
+        flow_hops = asker.from_elsewhere(first.flow_hop, OTHER_VANTAGES)
+        flow_hops += asker.present(self._samples.around(prefix, OTHER_PREFIXES, self._random))
+        courses = await asker.without_outages([first, *await asker.traces(flow_hops)])
         short = [each for each in courses if each.falls_short]
         is_whole = len(short) == len(courses)
         if first not in short or not first.lost_answer or len(short) < 2 or (link and not is_whole):
@@ -63,16 +63,16 @@ class Outages:
             self.resume(event)
 
     def _event(self, short: list[Course], tried: list[Course], times: Times) -> Event:
-        baseline, first, prefix = self._baseline, short[0], short[0].spot.prefix
+        baseline, first, prefix = self._baseline, short[0], short[0].flow_hop.prefix
         size = int(self._samples.sizes[self._samples.of_origin(prefix)].sum())
-        spots, fleet = (
-            [[each.spot for each in some] for some in (short, tried)],
+        flow_hops, fleet = (
+            [[each.flow_hop for each in some] for some in (short, tried)],
             len(baseline.sender),
         )
         touched = Touched(
             max(size * fleet * len(short) // len(tried), 1),
-            scaled(fleet, spots[0], spots[1], "vantage"),
-            scaled(size, spots[0], spots[1], "prefix"),
+            scaled(fleet, flow_hops[0], flow_hops[1], "vantage"),
+            scaled(size, flow_hops[0], flow_hops[1], "prefix"),
         )
         subject, state = (
             f"reach {baseline.origin_name(prefix)}",
@@ -83,23 +83,25 @@ class Outages:
             event = replace(event, near=text(first.last))
             if state == SOME and first.stop != NONE:  # one event for all that this router drops
                 return replace(event, subject=f"reach past {text(baseline.address(first.stop))}")
-        if len({each.vantage for each in spots[0]}) == 1 < fleet:  # one event for all its origins
-            vantage = baseline.map.vantages[first.spot.vantage].name
+        if (
+            len({each.vantage for each in flow_hops[0]}) == 1 < fleet
+        ):  # one event for all its origins
+            vantage = baseline.map.vantages[first.flow_hop.vantage].name
             return replace(event, subject=f"reach from {vantage}", vantage=vantage)
         only = baseline.prefix_text(prefix) if touched.prefixes == 1 else None
         return replace(event, asn=baseline.asn(prefix), prefix=only)
 
-    async def _any_answers(self, answers: dict[Spot, Address]) -> bool:
+    async def _any_answers(self, answers: dict[FlowHop, Address]) -> bool:
         results = await self._asker.results(answers.items())
         return any(each and each.responder in answers.values() for each in results)
 
-    async def _await_return(self, event: Event, answers: dict[Spot, Address]) -> None:
+    async def _await_return(self, event: Event, answers: dict[FlowHop, Address]) -> None:
         """They may come back by another way."""
         prober, asker, gone_at = self._prober, self._asker, event.confirmed
-        for spot in cycle(answers):
+        for flow_hop in cycle(answers):
             await prober.sleep(LOOK_S)
-            seen_at, result = prober.now, await asker.result(spot, answers[spot])
-            if result and result.responder and await self._whole([spot], answers):
+            seen_at, result = prober.now, await asker.result(flow_hop, answers[flow_hop])
+            if result and result.responder and await self._whole([flow_hop], answers):
                 await prober.sleep(STEADY_S)
                 if whole := await self._whole(asker.present(answers), answers):
                     break
@@ -110,13 +112,15 @@ class Outages:
         self._within = {k: subject for k, subject in self._within.items() if subject in self._open}
         self._emit(whole[0].sequel(event, Kind.REACHABLE, Times(gone_at, seen_at), prober.now))
 
-    async def _whole(self, spots: list[Spot], answers: dict[Spot, Address]) -> list[Course]:
+    async def _whole(
+        self, flow_hops: list[FlowHop], answers: dict[FlowHop, Address]
+    ) -> list[Course]:
         """Those that get to the end, if most do. A newer map may have that end too early."""
-        courses = await self._asker.traces(spots)
+        courses = await self._asker.traces(flow_hops)
         whole = [
             it
             for it in courses
-            if it.arrives or it.top >= it.spot.hop or answers[it.spot] in it.hops.values()
+            if it.arrives or it.top >= it.flow_hop.hop or answers[it.flow_hop] in it.hops.values()
             if not it.falls_short
         ]
         return whole if 2 * len(whole) > len(courses) else []

@@ -11,7 +11,7 @@ from hopfleet.core.events import Event, Kind, Reading
 from hopfleet.core.probes import steady_flow
 from hopfleet.core.tasks import Turnstile
 from hopfleet.monitor.asking import Asker
-from hopfleet.monitor.baseline import SPOT, Baseline, Hops, Spot
+from hopfleet.monitor.baseline import FLOW_HOP, Baseline, FlowHop, Hops
 from hopfleet.monitor.courses import written
 from hopfleet.monitor.locating import CONVERGENCE_S
 from hopfleet.monitor.sentinels import Gate, Sentinels
@@ -23,16 +23,18 @@ MOST_TRACES = 32  # at once
 LEAST_MS, LEAST_PART, TIMINGS = 20.0, 0.2, 5
 
 
-def mapped_pairs(baseline: Baseline) -> dict[Spot, Hops]:
+def mapped_pairs(baseline: Baseline) -> dict[FlowHop, Hops]:
     """Each one's last hop, and its routers."""
     pairs = {}
     for vantage, prefix in baseline.map.watched:
         target = baseline.index.prefixes.address[prefix : prefix + 1].tobytes()
-        spot = Spot(vantage, prefix, int.from_bytes(target[14:]) << 16 | steady_flow(target), 1)
+        flow_hop = FlowHop(
+            vantage, prefix, int.from_bytes(target[14:]) << 16 | steady_flow(target), 1
+        )
         seen = baseline.index.addresses.seen
-        hops = {h: a for h, a in baseline.measured(spot).items() if seen[baseline.id(a)]}
-        if hops and baseline.allows(np.array([spot], SPOT))[0]:
-            pairs[spot.at(max(hops))] = hops
+        hops = {h: a for h, a in baseline.measured(flow_hop).items() if seen[baseline.id(a)]}
+        if hops and baseline.allows(np.array([flow_hop], FLOW_HOP))[0]:
+            pairs[flow_hop.at(max(hops))] = hops
     return pairs
 
 
@@ -41,21 +43,23 @@ class Pairs:
         self,
         gate: Gate,
         asker: Asker,
-        mapped: dict[Spot, Hops],
+        mapped: dict[FlowHop, Hops],
         emit: Callable[[Event], None],
-        suspect: Callable[[Spot, Address], None],
+        suspect: Callable[[FlowHop, Address], None],
     ) -> None:
         self._prober, self._baseline, self._asker = gate.prober, gate.baseline, asker
         self._mapped, self._emit, self._suspect = mapped, emit, suspect
-        self.readings: dict[Spot, Reading] = {}  # that have not been taken
+        self.readings: dict[FlowHop, Reading] = {}  # that have not been taken
         self._turnstile = Turnstile(gate.prober.tasks, MOST_TRACES)
-        self._straying: set[Spot] = set()  # these are traced, while their sentinels rest
-        self._timed: set[Spot] = set()
+        self._straying: set[FlowHop] = set()  # these are traced, while their sentinels rest
+        self._timed: set[FlowHop] = set()
         self._slow: dict[str, Event] = {}
         self._ends = [end for end, hops in mapped.items() for _ in hops]  # by row
         self._last_row = {end: row for row, end in enumerate(self._ends)}
         self.sentinels = it = Sentinels(gate, "watch", len(self._ends), self._alarm)
-        it.spot[:] = np.array([end.at(hop) for end, hops in mapped.items() for hop in hops], SPOT)
+        it.flow_hop[:] = np.array(
+            [end.at(hop) for end, hops in mapped.items() for hop in hops], FLOW_HOP
+        )
         addresses = np.array([each for hops in mapped.values() for each in hops.values()], "S16")
         it.expected[:], it.period_s[:] = gate.baseline.map.address_ids(addresses), PERIOD_S
         it.begin(np.arange(len(self._ends)))
@@ -72,7 +76,9 @@ class Pairs:
                     self._timed.add(end)
                     self._prober.tasks.spawn(self._time(end, subject))
 
-    def _read(self, end: Spot, hops: Hops, rtt_ms: float | None, reached: bool = True) -> Reading:
+    def _read(
+        self, end: FlowHop, hops: Hops, rtt_ms: float | None, reached: bool = True
+    ) -> Reading:
         baseline, as_mapped = self._baseline, hops is self._mapped[end]
         pair = baseline.map.vantages[end.vantage].name, baseline.prefix_text(end.prefix)
         self.readings[end] = Reading(
@@ -85,7 +91,7 @@ class Pairs:
             self._straying.add(end)
             self._prober.tasks.spawn(self._follow(end))
 
-    async def _follow(self, end: Spot) -> None:
+    async def _follow(self, end: FlowHop) -> None:
         """Trace it once a period, until it is as the map has it."""
         rows = self._last_row[end] - np.arange(len(self._mapped[end]))
         self.sentinels.due[rows] = math.inf
@@ -95,7 +101,7 @@ class Pairs:
         self.sentinels.begin(rows)
         self.sentinels.due[rows] += PERIOD_S / 2
 
-    async def _strays(self, end: Spot) -> bool:
+    async def _strays(self, end: FlowHop) -> bool:
         baseline, mapped = self._baseline, self._mapped[end]
         await self._turnstile.enter(0)
         courses = await self._asker.traces([end])
@@ -114,11 +120,11 @@ class Pairs:
         self._suspect(end.at(hop), course.before[hop])
         return True
 
-    def _usual_ms(self, end: Spot, subject: str) -> float:
+    def _usual_ms(self, end: FlowHop, subject: str) -> float:
         known = self._slow.get(subject)
         return known.rtt_after_ms or 0.0 if known else self._baseline.least_ms(end)
 
-    async def _time(self, end: Spot, subject: str) -> None:
+    async def _time(self, end: FlowHop, subject: str) -> None:
         seen_at, usual_ms = self._prober.now, self._usual_ms(end, subject)
         if _differ(usual_ms, await self._least_ms(end)):
             await self._prober.sleep(CONVERGENCE_S)
@@ -150,7 +156,7 @@ class Pairs:
                     self._emit(event)
         self._timed.remove(end)
 
-    async def _least_ms(self, end: Spot) -> float | None:
+    async def _least_ms(self, end: FlowHop) -> float | None:
         """A second apart, so that one queue does not delay them all."""
         last, times = self._mapped[end][end.hop], []
         for _ in range(TIMINGS):

@@ -11,7 +11,7 @@ from hopfleet.core.addresses import Address, parse, text
 from hopfleet.core.events import Event, Kind
 from hopfleet.maps.arrays import NONE
 from hopfleet.monitor.asking import Asker
-from hopfleet.monitor.baseline import Spot
+from hopfleet.monitor.baseline import FlowHop
 from hopfleet.monitor.courses import Course, Times
 from hopfleet.monitor.failures import Failures
 from hopfleet.monitor.impact import Touched, scaled
@@ -62,22 +62,25 @@ class Reroutes:
     def resume(self, event: Event) -> None:
         """A newer map may have the new way, and then there is nothing left to follow."""
         baseline = self._baseline
-        if not (answers := baseline.spots_for(event.witnesses)):
+        if not (answers := baseline.flow_hops_for(event.witnesses)):
             return
-        spot, old = next(iter(answers.items()))
+        flow_hop, old = next(iter(answers.items()))
         is_of_this_map = event.map in (0, baseline.map.manifest.version)
-        if is_of_this_map or baseline.id(parse(event.far or "::")) not in baseline.listed(spot):
-            origin = baseline.origin.item(spot.prefix)
+        if is_of_this_map or baseline.id(parse(event.far or "::")) not in baseline.listed(flow_hop):
+            origin = baseline.origin.item(flow_hop.prefix)
             reroute = _Reroute(event, self._classes(answers), origin, self._prober.now)
             self._open[event.subject] = reroute
             self._strayed.add(reroute.origin)
-            self._prober.tasks.spawn(self._follow(reroute, spot, old))
+            self._prober.tasks.spawn(self._follow(reroute, flow_hop, old))
 
     def is_news(self, course: Course) -> bool:
         """Whether it has left its pair's branches, other than as an event has said."""
         if not (course.strange and course.differing) or self._failures.takes_new_link(course):
             return False
-        origin, classes = self._baseline.origin[course.spot.prefix], self._classes([course.spot])
+        origin, classes = (
+            self._baseline.origin[course.flow_hop.prefix],
+            self._classes([course.flow_hop]),
+        )
         for known in self._open.values():
             spreads_until = known.known_since + SPREAD_PERIODS * self._samples.period_s
             if known.origin == origin and self._prober.now < spreads_until:
@@ -87,24 +90,24 @@ class Reroutes:
         return True
 
     async def confirm(self, first: Course, times: Times, is_watched: bool) -> None:
-        spot = first.spot.at(hop := first.differing[-1])
-        if not await self._new_answer(spot, first.before[hop], FIRST_REPEATS):
+        flow_hop = first.flow_hop.at(hop := first.differing[-1])
+        if not await self._new_answer(flow_hop, first.before[hop], FIRST_REPEATS):
             return
-        drawn = self._samples.around(spot.prefix, SAMPLED, self._random)
-        asked = [it for it in self._asker.present(drawn) if it[:3] != spot[:3]]
+        drawn = self._samples.around(flow_hop.prefix, SAMPLED, self._random)
+        asked = [it for it in self._asker.present(drawn) if it[:3] != flow_hop[:3]]
         asked = [it for it in asked if not self._is_diverted(it, times.first_seen)]
         asks = (self._new_answer(each, drawn[each], REPEATS) for each in asked)
         changed = list(compress(asked, await self._prober.tasks.gather(asks)))
         others = [each for each in await self._asker.traces(changed[:TRACED]) if each.strange]
         is_confirmed = others or is_watched or await self._ends_elsewhere(first)
-        if not is_confirmed or self._is_diverted(spot, times.first_seen):
+        if not is_confirmed or self._is_diverted(flow_hop, times.first_seen):
             return
         # The map may lack the branch by which one vantage crossed a failed link.
-        if all(it.spot.vantage == spot.vantage for it in others) and self._failures.is_beside(
-            first
-        ):
+        if all(
+            it.flow_hop.vantage == flow_hop.vantage for it in others
+        ) and self._failures.is_beside(first):
             return
-        answers = {spot: first.before[hop]} | {each: drawn[each] for each in changed}
+        answers = {flow_hop: first.before[hop]} | {each: drawn[each] for each in changed}
         shared = [
             h for h, a in first.strange.items() if all(a in it.hops.values() for it in others)
         ]
@@ -116,14 +119,18 @@ class Reroutes:
                 return
         alike = [each for each in asked if drawn[each] in answers.values()]
         event = replace(
-            self._event(first, times, [spot, *alike], [spot, *changed] if others else [spot]),
+            self._event(
+                first, times, [flow_hop, *alike], [flow_hop, *changed] if others else [flow_hop]
+            ),
             witnesses=self._baseline.witnesses(answers),
         )
         self._emit(event := _parting(event, first, min(shared or first.strange), hop))
         self.resume(event)
 
-    def _event(self, first: Course, times: Times, asked: list[Spot], changed: list[Spot]) -> Event:
-        baseline, prefix, samples = self._baseline, first.spot.prefix, self._samples
+    def _event(
+        self, first: Course, times: Times, asked: list[FlowHop], changed: list[FlowHop]
+    ) -> Event:
+        baseline, prefix, samples = self._baseline, first.flow_hop.prefix, self._samples
         rows = samples.classes.searchsorted([*self._classes(changed)])
         prefixes = int(samples.sizes[rows].sum()) if len(changed) > 1 else 1
         vantages = scaled(len(baseline.sender), changed, asked, "vantage")
@@ -133,17 +140,17 @@ class Reroutes:
         only = baseline.prefix_text(prefix) if prefixes == 1 else None
         return replace(event, asn=baseline.asn(prefix), prefix=only)
 
-    def _classes(self, spots: Collection[Spot]) -> set[int]:
-        return {self._baseline.routing_class.item(each.prefix) for each in spots}
+    def _classes(self, flow_hops: Collection[FlowHop]) -> set[int]:
+        return {self._baseline.routing_class.item(each.prefix) for each in flow_hops}
 
-    def _is_diverted(self, spot: Spot, since: float) -> bool:
-        return self._failures.across(self._baseline.listed(spot), since) is not None
+    def _is_diverted(self, flow_hop: FlowHop, since: float) -> bool:
+        return self._failures.across(self._baseline.listed(flow_hop), since) is not None
 
-    async def _new_answer(self, spot: Spot, old: Address, repeats: int) -> Address | None:
+    async def _new_answer(self, flow_hop: FlowHop, old: Address, repeats: int) -> Address | None:
         """The one that it steadily gets in place of the old."""
         with suppress(Unsent):
-            if (new := await self._asker.ask(spot, old)) and new != old:
-                answers = await self._asker.repeat(spot, new, repeats)
+            if (new := await self._asker.ask(flow_hop, old)) and new != old:
+                answers = await self._asker.repeat(flow_hop, new, repeats)
                 return new if answers.keys() == {new} and 4 * answers[new] >= 3 * repeats else None
         return None
 
@@ -151,31 +158,31 @@ class Reroutes:
         """Whether its prefix alone has moved, to a last hop at which other vantages end too."""
         if course.top not in course.strange:
             return False
-        old = self._baseline.index.prefixes.last_hop.item(course.spot.prefix)
-        others = await self._asker.traces(self._asker.from_elsewhere(course.spot, 2))
+        old = self._baseline.index.prefixes.last_hop.item(course.flow_hop.prefix)
+        others = await self._asker.traces(self._asker.from_elsewhere(course.flow_hop, 2))
         return bool(others) and not any(it.meets(old) or it.falls_short for it in [course, *others])
 
-    async def _follow(self, reroute: _Reroute, spot: Spot, mapped: Address) -> None:
+    async def _follow(self, reroute: _Reroute, flow_hop: FlowHop, mapped: Address) -> None:
         """Report each further change of its first flow, until that is as the map has it."""
         prober, steady_at = self._prober, reroute.event.confirmed
         while reroute.event.state:
             await prober.sleep(LOOK_S)
             seen_at, event, way = prober.now, reroute.event, reroute.way
-            if not await self._new_answer(spot, last := way.get(spot.hop, mapped), REPEATS):
+            if not await self._new_answer(flow_hop, last := way.get(flow_hop.hop, mapped), REPEATS):
                 steady_at = seen_at
                 continue
             await prober.sleep(CONVERGENCE_S)
-            new = await self._new_answer(spot, last, FIRST_REPEATS)
-            for course in await self._asker.traces([spot] if new else []):
+            new = await self._new_answer(flow_hop, last, FIRST_REPEATS)
+            for course in await self._asker.traces([flow_hop] if new else []):
                 passed = {*map(self._baseline.id, way.values())} - {NONE}
-                if course.falls_short or course.hops.get(spot.hop) != new:
+                if course.falls_short or course.hops.get(flow_hop.hop) != new:
                     break
                 sequel = course.sequel(event, Kind.REROUTED, Times(steady_at, seen_at), prober.now)
                 parts = min(
-                    h for h, a in course.hops.items() if way.get(h, a) != a or h == spot.hop
+                    h for h, a in course.hops.items() if way.get(h, a) != a or h == flow_hop.hop
                 )
                 reroute.event = _parting(
-                    replace(sequel, witnesses=event.witnesses), course, parts, spot.hop
+                    replace(sequel, witnesses=event.witnesses), course, parts, flow_hop.hop
                 )
                 if new == mapped:
                     reroute.event = replace(reroute.event, state="", witnesses=())

@@ -6,7 +6,7 @@ from typing import TypeAlias
 from hopfleet.core.addresses import Address
 from hopfleet.core.events import Event, Kind
 from hopfleet.monitor.asking import Asker
-from hopfleet.monitor.baseline import Spot
+from hopfleet.monitor.baseline import FlowHop
 from hopfleet.monitor.courses import Times
 from hopfleet.planner.probing import Prober
 
@@ -14,7 +14,9 @@ from hopfleet.planner.probing import Prober
 FIRST_LOOK_S, LAST_LOOK_S, LOOK_PART = 3.0, 20.0, 0.02
 TRACE_S = 40.0  # between those that trace a whole flow
 
-Answers: TypeAlias = dict[Spot, Address]  # that one flow gets while it is up; the far end's first
+Answers: TypeAlias = dict[
+    FlowHop, Address
+]  # that one flow gets while it is up; the far end's first
 
 
 class Vigil:
@@ -42,9 +44,9 @@ class Vigil:
 
     async def _shifted(self, flow: Answers) -> Answers:
         """Another change may have moved the link nearer or further meanwhile."""
-        spot, far = next(iter(flow.items()))
-        courses = await self._asker.traces([spot])
-        shifts = (hop - spot.hop for it in courses for hop, a in it.hops.items() if a == far)
+        flow_hop, far = next(iter(flow.items()))
+        courses = await self._asker.traces([flow_hop])
+        shifts = (hop - flow_hop.hop for it in courses for hop, a in it.hops.items() if a == far)
         shift = next(shifts, 0)
         return {each.at(each.hop + shift): address for each, address in flow.items()}
 

@@ -8,7 +8,7 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.tasks import Turnstile
 from hopfleet.maps.arrays import NONE, Array
 from hopfleet.monitor.asking import Asker
-from hopfleet.monitor.baseline import Spot
+from hopfleet.monitor.baseline import FlowHop
 from hopfleet.monitor.courses import Course, Times
 from hopfleet.monitor.links import Links
 from hopfleet.monitor.locating import CONVERGENCE_S
@@ -44,25 +44,25 @@ class Routes:
         if len(normal := self.sentinels.tick()):
             self._move(normal)
 
-    def suspect(self, spot: Spot, expected: Address, is_watched: bool = False) -> None:
+    def suspect(self, flow_hop: FlowHop, expected: Address, is_watched: bool = False) -> None:
         """Look into a flow that no longer gets the expected answer."""
-        group = self._gate.baseline.routing_class.item(spot.prefix)
+        group = self._gate.baseline.routing_class.item(flow_hop.prefix)
 
         async def inquire() -> None:
             with suppress(Unsent):
-                await self._inquire(spot, expected, is_watched)
+                await self._inquire(flow_hop, expected, is_watched)
             self._examined.remove(group)
 
-        if group not in self._examined and not self._outages.covers(spot.prefix):
+        if group not in self._examined and not self._outages.covers(flow_hop.prefix):
             self._examined.add(group)
             self._prober.tasks.spawn(inquire())
 
     def _move(self, rows: Array) -> Array:
         """To other replies of their classes. Return those that have found one."""
-        spots, addresses = self._samples.draw(rows, self._gate.random)
+        flow_hops, addresses = self._samples.draw(rows, self._gate.random)
         moved: Array = rows[is_found := addresses != NONE]
-        self.sentinels.spot[moved], self.sentinels.expected[moved] = (
-            spots[is_found],
+        self.sentinels.flow_hop[moved], self.sentinels.expected[moved] = (
+            flow_hops[is_found],
             addresses[is_found],
         )
         return moved
@@ -70,14 +70,14 @@ class Routes:
     def _alarm(self, row: int) -> None:
         sentinels = self.sentinels
         self.suspect(
-            sentinels.spot_of(row), self._gate.baseline.address(sentinels.expected.item(row))
+            sentinels.flow_hop_of(row), self._gate.baseline.address(sentinels.expected.item(row))
         )
         self._move(np.array([row]))
         sentinels.resume(row)
 
-    async def _inquire(self, spot: Spot, expected: Address, is_watched: bool) -> None:
-        seen_at, origin = self._prober.now, self._gate.baseline.origin.item(spot.prefix)
-        if not (course := await self._changed(spot, expected, seen_at)) or origin in self._held:
+    async def _inquire(self, flow_hop: FlowHop, expected: Address, is_watched: bool) -> None:
+        seen_at, origin = self._prober.now, self._gate.baseline.origin.item(flow_hop.prefix)
+        if not (course := await self._changed(flow_hop, expected, seen_at)) or origin in self._held:
             return
         self._held.add(origin)
         try:
@@ -85,7 +85,7 @@ class Routes:
             await self._prober.until(seen_at + CONVERGENCE_S)
             for explained in filter(None, [each.explained for each in losses]):
                 await explained
-            if not (course := await self._changed(spot, expected, seen_at)):
+            if not (course := await self._changed(flow_hop, expected, seen_at)):
                 return
             times = Times(max([each.last_normal for each in losses], default=0.0), seen_at)
             if course.falls_short:
@@ -98,15 +98,15 @@ class Routes:
         finally:
             self._held.remove(origin)
 
-    async def _changed(self, spot: Spot, expected: Address, seen_at: float) -> Course | None:
+    async def _changed(self, flow_hop: FlowHop, expected: Address, seen_at: float) -> Course | None:
         """Its course, if that has changed in a way that is not known yet."""
         await self._turnstile.enter(0)
         try:
-            failure = self._links.failures.across(self._gate.baseline.listed(spot), seen_at)
+            failure = self._links.failures.across(self._gate.baseline.listed(flow_hop), seen_at)
             is_spared = failure and len(self._examined) > MOST_INQUIRIES  # as likely explained
-            if is_spared or expected in await self._asker.repeat(spot, expected, 2):
+            if is_spared or expected in await self._asker.repeat(flow_hop, expected, 2):
                 return None
-            course = await self._asker.trace(spot)
+            course = await self._asker.trace(flow_hop)
         finally:
             self._turnstile.leave()
         is_news = course.falls_short or (not failure and self._reroutes.is_news(course))

@@ -5,7 +5,7 @@ import numpy as np
 from hopfleet.core.addresses import Address
 from hopfleet.core.probes import Outcome
 from hopfleet.maps.arrays import NONE, Array, search
-from hopfleet.monitor.baseline import SPOT, Baseline, Spot, spots_in
+from hopfleet.monitor.baseline import FLOW_HOP, Baseline, FlowHop, flow_hops_in
 
 LEAST_PERIOD_S, MOST_PER_S = 15.0, 600  # between those of one class, and for all classes
 DRAWS = 4  # for one that can be sent again
@@ -22,31 +22,37 @@ class Samples:
         self.period_s = max(LEAST_PERIOD_S, len(self.classes) / MOST_PER_S)
 
     def draw(self, rows: Array, random: np.random.Generator) -> tuple[Array, Array]:
-        """For each of these rows of `classes`, a spot and who answered there, or NONE.
+        """For each of these rows of `classes`, a flow hop and who answered there, or NONE.
 
         Half go toward the prefix that the class's tree was traced to, from any vantage and to any
         hop. The others go to any member, and so mostly to last hops.
         """
         baseline, replies = self._baseline, self._baseline.index.replies
-        spots, addresses = np.zeros(len(rows), SPOT), np.full(len(rows), NONE)
+        flow_hops, addresses = np.zeros(len(rows), FLOW_HOP), np.full(len(rows), NONE)
         for _ in range(DRAWS if len(replies.flow_key) else 0):
             at = np.flatnonzero(addresses == NONE)
             members = self._members[self._starts[rows[at]] + random.integers(self.sizes[rows[at]])]
             prefixes = np.where(random.random(len(at)) < 0.5, self.classes[rows[at]], members)
             start, stop = (search(replies.key, prefixes.astype(np.int64) + n << 32) for n in (0, 1))
             at, drawn = at[start < stop], random.integers(start[start < stop], stop[start < stop])
-            spots[at], address = baseline.spots_of(drawn), replies.address[drawn]
+            flow_hops[at], address = baseline.flow_hops_of(drawn), replies.address[drawn]
             is_steady = baseline.index.addresses.seen[address] & ~baseline.wavers[address]
             is_hop = replies.outcome(drawn) == Outcome.TIME_EXCEEDED
-            addresses[at] = np.where(is_steady & is_hop & baseline.allows(spots[at]), address, NONE)
-        return spots, addresses
+            addresses[at] = np.where(
+                is_steady & is_hop & baseline.allows(flow_hops[at]), address, NONE
+            )
+        return flow_hops, addresses
 
-    def around(self, prefix: int, count: int, random: np.random.Generator) -> dict[Spot, Address]:
+    def around(
+        self, prefix: int, count: int, random: np.random.Generator
+    ) -> dict[FlowHop, Address]:
         """Up to `count` toward its class, and as many toward any class of its origin."""
         own = self.classes.searchsorted(self._baseline.routing_class[[prefix] * count])
-        spots, ids = self.draw(np.append(own, random.choice(self.of_origin(prefix), count)), random)
+        flow_hops, ids = self.draw(
+            np.append(own, random.choice(self.of_origin(prefix), count)), random
+        )
         addresses = map(self._baseline.address, ids[ids != NONE].tolist())
-        return dict(zip(spots_in(spots[ids != NONE]), addresses, strict=True))
+        return dict(zip(flow_hops_in(flow_hops[ids != NONE]), addresses, strict=True))
 
     def of_origin(self, prefix: int) -> Array:
         """The rows of its origin's classes."""

@@ -7,7 +7,7 @@ import numpy as np
 
 from hopfleet.core.probes import Outcome
 from hopfleet.maps.arrays import NONE, Array, first_rows, packed
-from hopfleet.monitor.baseline import SPOT, Baseline, Spot
+from hopfleet.monitor.baseline import FLOW_HOP, Baseline, FlowHop
 from hopfleet.planner.probing import Prober
 from hopfleet.planner.waves import Waves
 
@@ -51,7 +51,7 @@ class Sentinels:
     """Rows of one kind. One whose answer differs is handed to `alarm`, and rests until `resume`."""
 
     def __init__(self, gate: Gate, step: str, rows: int, alarm: Callable[[int], None]) -> None:
-        self.spot = np.zeros(rows, SPOT)
+        self.flow_hop = np.zeros(rows, FLOW_HOP)
         self.expected = np.full(rows, NONE, np.int32)
         self.by_router = np.zeros(rows, bool)  # any address of the expected router will do
         self.period_s = np.zeros(rows, np.float32)
@@ -61,8 +61,8 @@ class Sentinels:
         self._gate, self._alarm = gate, alarm
         self._waves = Waves(gate.prober, gate.baseline.flows, step, purpose=None)
 
-    def spot_of(self, row: int) -> Spot:
-        return Spot(*self.spot[row].item())
+    def flow_hop_of(self, row: int) -> FlowHop:
+        return FlowHop(*self.flow_hop[row].item())
 
     def begin(self, rows: Array) -> None:
         """At random times, so that no path's probes come together."""
@@ -79,8 +79,8 @@ class Sentinels:
             due = due[self.due[due].argsort()]
             rows = due[self._gate.admit(self.expected[due], int(MOST_PER_S * TICK_S))]
             self.due[rows] = math.inf
-            spots, names = self.spot[rows], self._gate.names[self.expected[rows]]
-            vantage, prefix, key, hop = (spots[name] for name in Spot._fields)
+            flow_hops, names = self.flow_hop[rows], self._gate.names[self.expected[rows]]
+            vantage, prefix, key, hop = (flow_hops[name] for name in FlowHop._fields)
             self._waves.send(rows, vantage, prefix, key, hop, names, 1.0, recalled=True)
             self._waves.close(rows)
         return normal
@@ -88,8 +88,10 @@ class Sentinels:
     def _take(self) -> Array:
         if not len(got := self._waves.take()):
             return got.row
-        gate, spots = self._gate, self.spot[got.row]
-        got = got[(spots["key"] == got.flow) & (spots["hop"] == got.hop)]  # it has not moved since
+        gate, flow_hops = self._gate, self.flow_hop[got.row]
+        got = got[
+            (flow_hops["key"] == got.flow) & (flow_hops["hop"] == got.hop)
+        ]  # it has not moved since
         heard, expected, router = (
             gate.ids(got.responder),
             self.expected[got.row],

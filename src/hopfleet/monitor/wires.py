@@ -15,7 +15,7 @@ from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, distinct, find, hashed, inverse, run_starts
 from hopfleet.maps.hops import flow_steps
 from hopfleet.maps.sightings import link_key, link_of
-from hopfleet.monitor.baseline import SPOT, Baseline, Spot, spot_array, spots_in
+from hopfleet.monitor.baseline import FLOW_HOP, Baseline, FlowHop, flow_hop_array, flow_hops_in
 
 PLACES = 4  # for witnesses that differ in their vantages, and as many for origins
 DRAWN = 100  # of its replies, which compete for those
@@ -38,7 +38,7 @@ class Wires:
         self._starts = np.append(0, ways_in.cumsum())
         # Such an address is a loopback, an egress or on a LAN, so the hop before tells the wire.
         self.is_shared = ways_in[self.far] > 1
-        self.witnesses = np.zeros((len(self), 2 * PLACES + 1), SPOT)
+        self.witnesses = np.zeros((len(self), 2 * PLACES + 1), FLOW_HOP)
         self._offered, self._random = np.zeros(len(self), int), np.random.default_rng(0)
         self._find_witnesses()
         # So may be a router's only one, which a detour would show too. That matters in transit.
@@ -89,8 +89,8 @@ class Wires:
         into = (wire for id in mates or returning[: len(returning) == 1] for wire in self.into(id))
         return [it for it in into if mates or identity[self.near[it]] == identity[far]]
 
-    def spots(self, wire: int) -> list[Spot]:
-        return list(dict.fromkeys(spots_in(self.witnesses[wire])))
+    def flow_hops(self, wire: int) -> list[FlowHop]:
+        return list(dict.fromkeys(flow_hops_in(self.witnesses[wire])))
 
     def ends_in_egress(self, wire: int) -> bool:
         """Its far router answers from the interface by which the probe would have left."""
@@ -120,10 +120,10 @@ class Wires:
         # The flow that proved a link is the steadiest, and all that an older map has.
         table = baseline.index.passages
         hosts = np.ascontiguousarray(table.target).view(">u2")[7::8].astype(np.uint32)
-        spots = spot_array(table.vantage, table.prefix, hosts << 16 | table.flow, table.hop)
+        flow_hops = flow_hop_array(table.vantage, table.prefix, hosts << 16 | table.flow, table.hop)
         wires = self._between(table.near, table.far, table.gap)
-        kept = (wires != NONE) & baseline.allows(spots)
-        self.witnesses[wires[kept], 0] = spots[kept]
+        kept = (wires != NONE) & baseline.allows(flow_hops)
+        self.witnesses[wires[kept], 0] = flow_hops[kept]
         self.witnesses["hop"] *= baseline.allows(self.witnesses.ravel()).reshape(-1, 2 * PLACES + 1)
 
     def _offer(self, wires: Array, rows: Array) -> None:
@@ -131,7 +131,7 @@ class Wires:
         rows, wires = rows[wires != NONE], wires[wires != NONE]
         np.add.at(self._offered, wires, 1)
         is_drawn = self._random.random(len(wires)) * self._offered[wires] < DRAWN
-        spots, wires = self.baseline.spots_of(rows[is_drawn]), wires[is_drawn]
-        traits = spots["vantage"], self.baseline.origin[spots["prefix"]]
+        flow_hops, wires = self.baseline.flow_hops_of(rows[is_drawn]), wires[is_drawn]
+        traits = flow_hops["vantage"], self.baseline.origin[flow_hops["prefix"]]
         for first, trait in zip((1, 1 + PLACES), traits, strict=True):
-            self.witnesses[wires, first + (hashed(trait, wires) >> 40) % PLACES] = spots
+            self.witnesses[wires, first + (hashed(trait, wires) >> 40) % PLACES] = flow_hops

@@ -66,7 +66,7 @@ class Absentees:
 
     def note(self, route: Route) -> None:
         starts = self._tracer.graph.vantages
-        absent = {n for n, start in enumerate(starts) if start not in route.tree.doors}
+        absent = {n for n, start in enumerate(starts) if start not in route.tree.ingresses}
         absent = {n for n in absent if (route.tree.prefix, n) not in self._spanning.blind}
         leads = [_Lead(t.prefix, t.goal.address if t.goal else None, t.ending) for t in route.trees]
         trees = {lead.prefix for lead in leads} if self._compares else ()
@@ -101,7 +101,7 @@ class Absentees:
     def _lacking(self) -> list[_Lack]:
         """A vantage that has joined a tree may still have missed its grafts or searches."""
         for prefix, vantage in self._tracer.prober.forgone:
-            if (lack := self._classes.get(prefix)) and lack.tries[vantage] < constants.FEW_TRIES:
+            if (lack := self._classes.get(prefix)) and lack.tries[vantage] < constants.STRIKES:
                 lack.vantages.add(vantage)
         return [lack for lack in self._lacks if lack.vantages]
 
@@ -160,7 +160,7 @@ class Absentees:
         tree = self._tree(destination, lack.leads[0])
         tails = [self._tree(destination, lead, tree) for lead in lack.leads[1:]]
         await self._spanning.span(tree, sorted(vantages))
-        if not tree.doors:
+        if not tree.ingresses:
             return []
         destination.learn_networks()
         route = Route(tracer, self._spines, self._table, tree, size := len(lack.members))
@@ -208,10 +208,12 @@ def _inherited(saved: Findings, vantages: int, *, with_members: bool) -> list[_L
         end["prefix"]: _Lead(end["prefix"], end["last_hop"], Ending(end["ending"]))
         for end in ends.to_pylist()
     }
-    doors = saved["joins"]
-    doors = doors.take(last_rows(pair_key(to_numpy(doors["tree"]), to_numpy(doors["vantage"]))))
-    doors = doors.filter(pc.field("head") >= 0)  # the others were taken back
-    grouped = doors.group_by("tree").aggregate([("vantage", "distinct")])
+    ingresses = saved["joins"]
+    ingresses = ingresses.take(
+        last_rows(pair_key(to_numpy(ingresses["tree"]), to_numpy(ingresses["vantage"])))
+    )
+    ingresses = ingresses.filter(pc.field("head") >= 0)  # the others were taken back
+    grouped = ingresses.group_by("tree").aggregate([("vantage", "distinct")])
     joined = dict(zip(grouped["tree"].to_pylist(), grouped["vantage_distinct"], strict=True))
 
     members: defaultdict[int, dict[_Lead, int]] = defaultdict(dict)  # by base

@@ -61,7 +61,7 @@ def _is_common_silence(tracer: Tracer, tree: Tree, arc: Arc) -> bool:
     if None not in arc.between or arc.far is tracer.graph.end.node:
         return False
     tree = tree.base or tree
-    return tree.passing(arc.near, {}).bit_count() >= constants.COMMON_SILENCE * len(tree.doors)
+    return tree.passing(arc.near, {}).bit_count() >= constants.COMMON_SILENCE * len(tree.ingresses)
 
 
 def _is_settled(tree: Tree, near: Interface) -> bool:
@@ -70,7 +70,7 @@ def _is_settled(tree: Tree, near: Interface) -> bool:
 
 
 async def _check_step(tracer: Tracer, tree: Tree, link: Link) -> None:
-    for _ in range(constants.TRIES):  # a balancer may lead a flow past the router
+    for _ in range(constants.FLOW_TRIES):  # a balancer may lead a flow past the router
         if _is_settled(tree, link.near):
             return
         places = (k.draw_place(link.near.node, tracer.random) for k in (tree, tree.base) if k)

@@ -3,6 +3,13 @@
 from hopfleet.core import probes
 from hopfleet.topology import loops, trace
 
+# Trying again
+
+PROBE_TRIES, MOST_TRIES = 3, 16  # where one lost reply would mislead, and where most may be lost
+FLOW_TRIES, AIMED_TRIES = 3, 12  # flows: where most will do, and where they must pass one router
+STRIKES = 3  # failures of one kind, from which on they are no accident
+PASSES = 3  # over work that can bring more of its kind
+
 # The end of a path
 
 LONGEST_PATH = trace.LONGEST_PATH
@@ -26,7 +33,8 @@ SHORT_LOOK, LONG_LOOK = 2, probes.LONG_LOOK  # hops past a router: that are aske
 RECHECK_GROWTH = 8  # a last hop's addresses are sought again at this many times its prefixes
 FALSE_END_RISK = 1e-4  # a tenth of the share of last hops that may be wrong
 SLIGHT_LOSS = 0.003  # above it, every silent end is asked about once more when its block is quiet
-FEW_TRIES, MOST_TRIES = 3, 16  # where one lost reply would mislead, and where most may be lost
+FEW_PREFIXES = 3  # that speak for a block, since any one may be odd
+RARER = 3  # times fewer replies than its hop has put a router on a rare branch
 # Of probes past a router where one flow has paths of several lengths, and where that router itself
 # answers only some probes, as at the end of a rare long branch.
 FICKLE_MISSES, PATCHY_MISSES = 0.6, 0.9
@@ -91,11 +99,11 @@ USUAL_VOTES = 3.0  # over the voters: the weight of where all trees go, against 
 LIKENESS = 0.8  # the share of its turns that a tree has from its precedent, not by chance
 FOOTPRINT = 6  # routers; the budget learns the rest
 PAIRINGS = 3  # links from an interface, after which its router's speak for it
-TRIES, AIMED_TRIES = 3, 12  # flows: where most will do, and where they must pass one router
+RECURRING_WITHIN, LOOP_TURNS = 3, 3  # hops until an address answers again; turns that make a loop
 FIRST_WALKS, MOST_WALKS = 64, 4_000  # at once in a shard; more would only wait for its CPU
 # Walks that each of a tree's first ones starts, and then each later one. Those that are under way
 # together cannot spare one another's probes.
-WALK_GROWTH, FIRST_DOORS, LATER_GROWTH = 3, 20, (1, 2)
+WALK_GROWTH, FIRST_INGRESSES, LATER_GROWTH = 3, 20, (1, 2)
 PAIRS_AT_ONCE = 100_000  # of vantage and block, so that timeouts are hidden and trees fit in memory
 SHARED_BY = 4  # vantages, from which on a step is written for the tree and not for each
 # Vantages that share an inferred step, times the chance of another, over its price. Halving this

@@ -26,7 +26,7 @@ class Departures:
 
     async def other_result(self, sent: Sent) -> Result | None:
         """None if the same router answers."""
-        for _ in range(constants.FEW_TRIES):
+        for _ in range(constants.PROBE_TRIES):
             if not (result := await self._ask(sent, [(sent.responder, 0.9)])) or result.responder:
                 break
         return result

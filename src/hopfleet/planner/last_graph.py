@@ -88,8 +88,8 @@ class LastGraph:
             return False
         return NONE not in find(self._index.leads.key, pair_key(*self._index.nodes.node[ids, None]))
 
-    def is_faceless(self, at: Interface) -> bool:
-        """Whether the last round looked for its router's faces, and found none."""
+    def lacks_reply_source(self, at: Interface) -> bool:
+        """Whether the last round looked for its router's reply sources, and found none."""
         id = self._id(at)
         return self.is_resting(at.node) and id != NONE and not self._index.nodes.has_faces[id]
 

@@ -70,7 +70,7 @@ class Leads:
 
     async def _follow_all(self, prefixes: Container[int] | None) -> None:
         tracer = self._tracer
-        for _ in range(constants.TRIES):  # one lead brings others
+        for _ in range(constants.PASSES):  # one lead brings others
             works = []
             for far, (flow, hop) in [*tracer.leads.items()]:
                 if far.before or prefixes is None or flow.prefix in prefixes:

@@ -53,12 +53,12 @@ class _Loop:
         self._hops: dict[int, int] = {}  # at which each vantage meets a way back
         self._ways_back = Counter[Interface]()  # and the flows that took each
         self._has_found = False
-        vantages = [vantage for [(vantage, _)] in (tree.base or tree).doors.values()]
+        vantages = [vantage for [(vantage, _)] in (tree.base or tree).ingresses.values()]
         self._turns = cycle(tracer.random.sample(vantages, len(vantages)))
 
     async def glance(self) -> bool:
         """Whether a few flows show a new link."""
-        await self._tracer.tasks.gather(map(self._send, islice(self._turns, constants.TRIES)))
+        await self._tracer.tasks.gather(map(self._send, islice(self._turns, constants.FLOW_TRIES)))
         return self._has_found
 
     async def search(self) -> None:
@@ -70,7 +70,7 @@ class _Loop:
             due = stopping_point(len(self._ways_back) + 1)
             # A first look is owed, and so is the whole search once that has shown a new link.
             due = CARE * due if has_room else due if self._has_found else constants.AIMED_TRIES
-            if not (wave := aim.wave(min(due - aim.sent, constants.TRIES * (1 + aim.hits)))):
+            if not (wave := aim.wave(min(due - aim.sent, constants.FLOW_TRIES * (1 + aim.hits)))):
                 return
             await tracer.tasks.gather(map(self._send, islice(self._turns, wave)))
             aim.hits = self._ways_back.total()

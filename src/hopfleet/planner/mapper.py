@@ -107,11 +107,11 @@ class Mapper:
     def follow(self, table: str, rows: Sequence[Row]) -> None:
         tracer, graph = self.tracer, self.tracer.graph
         if table == "stand_ins":
-            tracer.twofold.follow(rows)
+            tracer.recurring.follow(rows)
         elif table == "links":
             tracer.proving.follow(rows)
             for near, far, gap, is_doubted in rows:
-                if not is_doubted and tracer.twofold.addresses.isdisjoint((near, far)):
+                if not is_doubted and tracer.recurring.addresses.isdisjoint((near, far)):
                     graph.link(graph.interface(near), graph.interface(far), (None,) * gap)
         elif table == "aliases":
             tracer.proving.follow_aliases(rows)

@@ -179,7 +179,7 @@ class Origin:
 
     def _goal(self, prefix: int) -> Interface | None:
         address = self._ends[prefix].last_hop
-        if not (address and is_identity(address)) or address in self._tracer.twofold.addresses:
+        if not (address and is_identity(address)) or address in self._tracer.recurring.addresses:
             return None
         return self._tracer.graph.interface(address)
 
@@ -295,7 +295,7 @@ class Origin:
         if recalled and await recalled not in left:
             recalled.value.comparison.take_in(difference)
             return recalled.value
-        for _ in range(constants.TRIES):  # more may be founded meanwhile
+        for _ in range(constants.PASSES):  # more may be founded meanwhile
             founded, seen = self._founded[seen:], len(self._founded)
             routes = [await route for source, route in founded if source is not at]
             routes = [route for route in routes if route not in left]

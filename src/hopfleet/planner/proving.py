@@ -196,7 +196,7 @@ class Proving:
             await pause
         ends = {end for hop in silent for end in (hop - 1, hop + 1) if end and end not in silent}
         for hop in sorted(ends):
-            for _ in range(constants.FEW_TRIES):
+            for _ in range(constants.PROBE_TRIES):
                 result = await prober.probe(again, hop, [], ("prove", "ends"))
                 if not result or result.responder:
                     break
@@ -355,7 +355,7 @@ class Proving:
         The links to and from it then refute the gap."""
         prober, flow = self._prober, replace(sighting.flow, results={})
         asked = []
-        for turn in range(constants.TRIES if flow.vantage in prober.alive else 0):
+        for turn in range(constants.PROBE_TRIES if flow.vantage in prober.alive else 0):
             await prober.sleep(constants.REFILL_S * bool(turn))
             asked += [
                 prober.probe(flow, hop, [(None, 0.9)], ("prove", "silence"))

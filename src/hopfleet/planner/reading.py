@@ -28,7 +28,7 @@ class Reading:
         replies: dict[int, Interface] = {}
         nameless: dict[int, Address | None] = {}
         for hop, result in results.items():
-            if (address := router_of(result)) in self._tracer.twofold.addresses:
+            if (address := router_of(result)) in self._tracer.recurring.addresses:
                 nameless[hop] = address
             elif address:
                 # The router before one that answers twice forwards expired packets.
@@ -96,19 +96,19 @@ class Reading:
         tree, flow, goal = self._tree, self._flow, self._tree.goal
         if at.node in tree.next or (goal and at.node is goal.node):
             return True
-        faces_goal = self._faces_goal(at)
-        is_last_hop = faces_goal or at in tree.destination.last_hops
+        reply_sources_goal = self._reply_sources_goal(at)
+        is_last_hop = reply_sources_goal or at in tree.destination.last_hops
         # Another prefix's end excuses no gap: the census may yet revise it.
-        has_gap = hop + 1 < self.beyond <= constants.LONGEST_PATH and not faces_goal
+        has_gap = hop + 1 < self.beyond <= constants.LONGEST_PATH and not reply_sources_goal
         has_gap &= hop > 0  # the tracer has insisted on the first hop
         is_lossy = at.address in tree.destination.lossy_after
         # Lost replies must not end a tree short of its last hop, or at a router that leads on.
         is_short = goal is not None and goal.node not in tree.next
         is_short |= not self._tracer.graph.is_leaf(at.node)
         is_doubtful = has_gap or (
-            is_short and hop > 0 and not (faces_goal or tree.loops or nameless)
+            is_short and hop > 0 and not (reply_sources_goal or tree.loops or nameless)
         )
-        tries = constants.MOST_TRIES if is_lossy else 2 * constants.FEW_TRIES * is_doubtful
+        tries = constants.MOST_TRIES if is_lossy else 2 * constants.PROBE_TRIES * is_doubtful
         if goal and not await self._stays_silent(at, hop + 1, goal, tries):
             return False
         is_plausible = self._is_plausible(at, hop, is_last_hop)
@@ -120,7 +120,7 @@ class Reading:
         if self.beyond <= hop + 1:
             return is_last_hop or await self._is_final(at, hop)
         await self._tracer.ask(flow, hop + nameless + 1, [(None, 0.9)], self._step)
-        for _ in range(constants.FEW_TRIES):  # silence counts only if the router still answers
+        for _ in range(constants.PROBE_TRIES):  # silence counts only if the router still answers
             if await self._tracer.ask(flow, hop, [(at.address, 0.9)], self._step):
                 return True
             await self._tracer.prober.sleep(constants.REFILL_S)
@@ -132,7 +132,7 @@ class Reading:
             # Both may come before a silent last hop, which takes a few flows to believe.
             # More while none has got through, since all later walks will stop here too.
             tree.early_ends[at] += 1
-            if tree.early_ends[at] < constants.TRIES ** (1 + (goal.node not in tree.next)):
+            if tree.early_ends[at] < constants.STRIKES ** (1 + (goal.node not in tree.next)):
                 return False
         # A path that ends this near is more likely filtered, unless the vantage is in that network.
         is_home = goal is not None and network_of(goal) == network_of(at)
@@ -165,7 +165,7 @@ class Reading:
         is_egress = any(share_a_link(each.near.address, each.far.address) for each in ways_in)
         return at in last_hops or not (is_egress or after in last_hops)
 
-    def _faces_goal(self, interface: Interface) -> bool:
+    def _reply_sources_goal(self, interface: Interface) -> bool:
         """Whether it is the last hop's side toward a vantage that hangs on it. Paths from there
         to elsewhere leave by the link that others arrive on."""
         goal = self._tree.goal

@@ -124,8 +124,8 @@ class Rechecks:
 
     def _close(self, run: list[Sent]) -> None:
         """Fewer may be lost replies, and no step believes those."""
-        if len(run) >= constants.FEW_TRIES:
-            self._start(run, constants.FEW_TRIES)
+        if len(run) >= constants.STRIKES:
+            self._start(run, constants.STRIKES)
 
     def _start(self, probes: list[Sent], needed: int) -> None:
         async def check() -> None:
@@ -145,10 +145,10 @@ class Rechecks:
         firsts = {_name(each): each for each in reversed(probes)}
         times = Counter(firsts[_name(each)] for each in probes)
         asks = _nearest_first(times)
-        if not (replies := await self._replies(asks[: constants.FEW_TRIES])):
+        if not (replies := await self._replies(asks[: constants.PROBE_TRIES])):
             return None
         if sum(times[each] for each in replies) < needed:
-            replies |= await self._replies(asks[constants.FEW_TRIES : constants.MOST_TRIES])
+            replies |= await self._replies(asks[constants.PROBE_TRIES : constants.MOST_TRIES])
         if sum(times[each] for each in replies) < needed or self._is_outdated(probes[0]):
             return None
         sent, reply = next(iter(replies.items()))

@@ -170,7 +170,7 @@ class Repairs:
         proved or searched needs neither again, unless an outage may have cut searches short."""
         main = self._main.tracer
         tracer = Tracer(self._prober, self._job, main.random, main.shard)
-        tracer.flows, tracer.vantages, tracer.twofold = main.flows, main.vantages, main.twofold
+        tracer.flows, tracer.vantages, tracer.recurring = main.flows, main.vantages, main.recurring
         tracer.proving = main.proving.without_doubts(
             k[end] for k in passages for end in ("near", "far")
         )

@@ -8,11 +8,11 @@ from hopfleet.core.findings import Ending
 from hopfleet.core.tasks import Task
 from hopfleet.planner.census import End
 from hopfleet.planner.checks import check_steps
-from hopfleet.planner.faces import ask_for_faces
 from hopfleet.planner.grafting import Border, graft
 from hopfleet.planner.graph import Interface
 from hopfleet.planner.loops import turn_back
 from hopfleet.planner.membership import Comparison, Difference, Part, Table
+from hopfleet.planner.reply_sources import ask_for_reply_sources
 from hopfleet.planner.search import Search
 from hopfleet.planner.spines import Spines
 from hopfleet.planner.tracer import Tracer
@@ -49,7 +49,7 @@ class Route:
         self._border = Border(tree)
         self.comparison = Comparison(tracer, table, tree, Part.OUTER, prefixes)
         self.forks = Comparison(tracer, table, tree, Part.FORKS, prefixes)
-        self._entrances: list[Interface] = []  # doors lie on spines only
+        self._entrances: list[Interface] = []  # ingresses lie on spines only
         self._shown: set[Interface] = set()
         self.own = Site(tree, prefixes, tracer.tasks.spawn(self._grow(prefixes, spanned)))
         self._sites: dict[Hashable, Site] = {tree.goal: self.own}
@@ -127,7 +127,7 @@ class Route:
         border = self._border
         await graft(self._tracer, tail, border)
         await self._explore(tail, prefixes)
-        await self.own.written  # its search may have moved the doors
+        await self.own.written  # its search may have moved the ingresses
         await graft(self._tracer, tail, border)
         await Search(self._tracer, tail, prefixes).enter(self._entrances)
         if not tail.loops:  # the later grafts have inferred steps too
@@ -147,4 +147,4 @@ class Route:
         if checks:
             await checks
         if not tree.loops:
-            await ask_for_faces(self._tracer, tree, prefixes)
+            await ask_for_reply_sources(self._tracer, tree, prefixes)

@@ -96,7 +96,7 @@ class Sample:
                 await self._proving.prove_all(flow)
             return self._prober.note("full_traces", *pair)
         self._failures[pair] += vantage in self._prober.alive
-        if self._failures[pair] < constants.FEW_TRIES:
+        if self._failures[pair] < constants.STRIKES:
             self._pairs.append(pair)
 
     def _draw(self, vantage: int, prefix: int, *, roam: bool = True) -> Flow:
@@ -164,7 +164,7 @@ class Sample:
                 # Silence among answers may be a limit, which only a repeat shows to the budget.
                 lost = [f for f in wave if hop in f.results and not f.results[hop].responder]
                 if lost and any(map(_is_hop, results)) and len(flows) <= 2 * constants.SAMPLE_WAVE:
-                    await self._ask(lost[: constants.FEW_TRIES], hop, _shares(seen), before)
+                    await self._ask(lost[: constants.FLOW_TRIES], hop, _shares(seen), before)
             except Unsent:
                 return  # the builder counts the flows that were sent
 
@@ -186,7 +186,7 @@ class Sample:
         saved = [self._saved.get(flow, {}).pop(hop, None) for flow in flows]
         unasked = [flow for flow, result in zip(flows, saved, strict=True) if not result]
         results = list(filter(None, saved))
-        for _ in range(constants.TRIES):
+        for _ in range(constants.PROBE_TRIES):
             since = self._prober.now
             futures = [self._prober.probe(flow, hop, footprint, like, wait_s) for flow in unasked]
             fresh = [result for each in futures if (result := await each)]

@@ -69,7 +69,7 @@ class Search:
             tree.last.refresh()
         elif any(arc.flows == 1 for arc in tree.fresh):
             await tracer.prober.sleep(constants.IDENTITY_S)
-        for _ in range(constants.TRIES):
+        for _ in range(constants.PASSES):
             self._enrol()
             await self._group.finish()
             tree.refresh()
@@ -98,7 +98,7 @@ class Search:
 
         tail.refresh()
         wanted = [each for each in entrances if not is_idle(each.node)]
-        # A vantage that passes one of the tail's routers before its door must not go on and back.
+        # A vantage that passes a router of the tail before its ingress must not go on and back.
         passed = (k for node in tail.next for k in self._tracer.graph.alike(node.interfaces[0]))
         wanted += {k.node: k for k in passed if k.node in base.outside}.values()
         await self._tracer.tasks.gather(self._tie(each, base) for each in dict.fromkeys(wanted))
@@ -145,7 +145,7 @@ class Search:
         tally = self._tally(loose)
         for wanted in 1, 2, 4:  # each may wait out silences
             tree.refresh()
-            if loose.node in tree.next or tally.hits >= constants.TRIES:
+            if loose.node in tree.next or tally.hits >= constants.FLOW_TRIES:
                 return
             places = self._places(known_to, tally, tally.wave(wanted))
             await tracer.tasks.gather(self._send(tally, place) for place in places)
@@ -314,7 +314,7 @@ class Search:
         that its vantage's path was inferred wrongly."""
         tracer, tree = self._tracer, self._tree
         reply = tracer.hear(flow, flow.results[hop := min(flow.results)]) if flow.results else None
-        if not reply or tree.loops or self._explained[flow.vantage] >= constants.TRIES:
+        if not reply or tree.loops or self._explained[flow.vantage] >= constants.STRIKES:
             return
         tree.refresh()
         is_steady = reply.node in tree.next and tracer.is_steady(tree, flow.vantage)

@@ -31,11 +31,11 @@ class Spanning:
     async def span(
         self, tree: Tree, vantages: list[int], mostly: Future[None] | None = None
     ) -> None:
-        """Each vantage that gets through becomes one of the tree's doors. `mostly` is resolved when
+        """Each vantage that gets through becomes an ingress of the tree. `mostly` is resolved when
         only stragglers are left."""
         tracer, tasks, walks = self._tracer, self._tracer.tasks, self._walks
         await tracer.recall(tree)
-        tracer.forecast.trees += not tree.doors
+        tracer.forecast.trees += not tree.ingresses
         waiting, group = tracer.random.sample(vantages, len(vantages)), Group(tracer.tasks)
         # Those without an agent go last, so that nobody waits for them.
         alive = set(tracer.prober.alive)
@@ -49,8 +49,8 @@ class Spanning:
             """Returns how many walks to start next."""
             nonlocal matched_at, ended
             await walks.enter(tree.destination.rank)
-            if len(tree.doors) > 2 * matched_at:
-                matched_at = len(tree.doors)
+            if len(tree.ingresses) > 2 * matched_at:
+                matched_at = len(tree.ingresses)
                 self._precedents.match(tree)
             with suppress(Unsent):
                 first = asked.pop(vantage, None)
@@ -58,11 +58,11 @@ class Spanning:
                     failed.append(vantage)
             walks.width = min(walks.width + 1, constants.MOST_WALKS)
             walks.leave()
-            if mostly and len(tree.doors) >= (1 - constants.STRAGGLERS) * len(vantages):
+            if mostly and len(tree.ingresses) >= (1 - constants.STRAGGLERS) * len(vantages):
                 tracer.tasks.resolve(mostly, None)
             ended += 1
             later = constants.LATER_GROWTH[ended % len(constants.LATER_GROWTH)]
-            return constants.WALK_GROWTH if ended <= constants.FIRST_DOORS else later
+            return constants.WALK_GROWTH if ended <= constants.FIRST_INGRESSES else later
 
         async def insist(vantage: int) -> None:
             with suppress(Unsent):
@@ -77,13 +77,13 @@ class Spanning:
             await reach(walk.vantage)
             tasks.resolve(walk.over, None)
 
-        if tree.last and not tree.doors:
+        if tree.last and not tree.ingresses:
             plan = plan_walks(tracer.graph, tree.last, waiting[::-1])
             awaited = {walk.after for walk in plan}
             for walk in plan:
                 group.start(reach_in_turn(walk))
         else:
-            _fan_out(group, waiting, reach, 1 + len(tree.doors))
+            _fan_out(group, waiting, reach, 1 + len(tree.ingresses))
         await group.finish()
         # By now the others have shown where paths may end.
         await tracer.tasks.gather(map(insist, failed))
@@ -113,7 +113,9 @@ class Spanning:
         tracer, vantage = self._tracer, first.vantage
         if await self._walk(tree, first):
             return True
-        others = [tracer.flow(tree, vantage, stage=Stage.SPAN) for _ in range(constants.TRIES - 1)]
+        others = [
+            tracer.flow(tree, vantage, stage=Stage.SPAN) for _ in range(constants.FLOW_TRIES - 1)
+        ]
 
         async def retry(flow: Flow) -> bool | None:
             with suppress(Unsent):
@@ -133,7 +135,7 @@ class Spanning:
         start = self._tracer.graph.vantages[flow.vantage]
         if await Walk(self._tracer, tree, flow, "span").run(start, 0, insist=insist) is None:
             return False
-        tree.doors[start] = [(flow.vantage, 0)]
+        tree.ingresses[start] = [(flow.vantage, 0)]
         tree.revisions += 1
         return True
 

@@ -27,15 +27,15 @@ class Spines:
         if tree.destination.is_afresh:
             self._erase(tree)
         passes: dict[Node, int] = {}
-        for door in tree.doors:
-            for arc in tree.spine(door.node):
+        for ingress in tree.ingresses:
+            for arc in tree.spine(ingress.node):
                 times = passes[arc.far] = passes.get(arc.far, 0) + 1
                 if times > constants.SHARED_BY:
                     break
         shown: set[Interface] = set()
         written: set[Interface] = set()
-        for door, [(vantage, _)] in tree.doors.items():
-            if joined := self._write_head(tree, door, vantage, passes, shown):
+        for ingress, [(vantage, _)] in tree.ingresses.items():
+            if joined := self._write_head(tree, ingress, vantage, passes, shown):
                 self._write_onward(tree, joined, written)
         self._note("trees", tree.prefix, None)
         return shown | written

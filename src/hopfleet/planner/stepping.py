@@ -72,14 +72,14 @@ def _footprint(tracer: Tracer, arcs: list[Arc], length: int, sure: float) -> Foo
 
 
 def _is_familiar(tree: Tree, reply: Interface, expected: Node) -> bool:
-    """An egress or a face makes a new link with each router that leads to its own."""
+    """An egress or a reply source makes a new link with each router that leads to its own."""
     is_known = bool(reply.before) and reply.node in tree.next
     return is_known and not (reply.node.is_egress or _is_unpaired(reply, expected))
 
 
 def _is_unpaired(reply: Interface, expected: Node) -> bool:
-    """Whether it may be a face of the next router that this way in has not shown yet. An ingress
-    would be told from a face by a vantage that has seen the router's other addresses too."""
+    """Whether it may be a reply source of the next router that this way in has not shown yet.
+    An ingress would be told from one by a vantage that has seen the router's other addresses."""
     arc = expected.arcs.get((reply.node, ()))
     if not arc or reply in arc.interfaces:
         return False

@@ -21,9 +21,9 @@ from hopfleet.planner.last_graph import LastGraph
 from hopfleet.planner.last_trees import last_tree
 from hopfleet.planner.probing import Flow, Flows, Footprint, Prober, Unsent
 from hopfleet.planner.proving import Pair, Proving, router_of
+from hopfleet.planner.recurring import Recurring
 from hopfleet.planner.stretches import Stretches
 from hopfleet.planner.tree import Destination, Evidence, Place, Tree
-from hopfleet.planner.twofold import Twofold
 
 
 class Stage(IntEnum):
@@ -54,7 +54,7 @@ class Tracer:
         self.graph = Graph(len(job.vantages), job.inventory)
         self.proving = Proving(prober, job.inventory)
         self.pairings = Group(prober.tasks)  # proofs and samples that no walk waits for
-        self.twofold = Twofold(prober, self.proving, self.pairings)
+        self.recurring = Recurring(prober, self.proving, self.pairings)
         self.tying: dict[Interface, Future[None]] = {}  # new ones, whose link some walk is finding
         self.leads: dict[Interface, Lead] = {}  # the oldest first
         self.counts = Counts(prober, self.graph, shard)
@@ -95,7 +95,7 @@ class Tracer:
             return await self._ask_gateway(flow)  # no link can stand for it
         # A block's tails all go astray in one way, and each has too few probes to learn from.
         like = (step, self.shard, flow.rank) if step == "graft" else (step, kin or flow.prefix)
-        for retries in reversed(range(constants.TRIES)):
+        for retries in reversed(range(constants.PROBE_TRIES)):
             since = prober.now
             if (result := await prober.probe(flow, hop, footprint, like)) is None:
                 raise Unsent
@@ -116,7 +116,7 @@ class Tracer:
         """No link leads to the first hop, so no proof tests its silence. But all flows meet it,
         and so any answer of its serves."""
         vantage, prober = flow.vantage, self.prober
-        for _ in range(constants.FEW_TRIES):
+        for _ in range(constants.PROBE_TRIES):
             if vantage not in self.gateways:
                 await prober.sleep(constants.REFILL_S)
                 self.hear(flow, await prober.probe(flow, 1, [], ("gateway", vantage)))
@@ -130,7 +130,7 @@ class Tracer:
         """A quoted hop limit of 0 is a habit of some routers. From others it means that the
         routers before have forwarded an expired packet, and they answer up to their own hop."""
         misses = 0
-        while address not in self._stands_in and misses < constants.TRIES:
+        while address not in self._stands_in and misses < constants.PROBE_TRIES:
             after = await self.prober.probe(flow, hop + 1, [(address, 0.9)], ("place",))
             if not (after and after.responder):
                 misses += 1
@@ -152,7 +152,7 @@ class Tracer:
             self.far_sighted.add(flow.vantage)
         if result is None or (address := router_of(result)) is None or self.is_early(result):
             return None
-        if address in self.twofold.addresses:
+        if address in self.recurring.addresses:
             return None
         interface = self.graph.interface(address)
         interface.seen_by |= 1 << flow.vantage

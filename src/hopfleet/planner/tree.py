@@ -61,8 +61,8 @@ def network_of(interface: Interface) -> bytes:
 class Tree:
     """Toward `prefix`, which is also its id, and whose last hop is `goal`.
 
-    Vantages enter it at its `doors`. A *tail* holds only the last hops, and has a `base` that
-    leads to its doors. The first next hop of each router makes one flow's path, the *spine*.
+    Vantages enter it at its `ingresses`. A *tail* holds only the last hops, and has a `base` that
+    leads to its ingresses. The first next hop of each router makes one flow's path, the *spine*.
     """
 
     def __init__(
@@ -81,10 +81,12 @@ class Tree:
         self.witness = witness  # a vantage whose steady flow has met the goal
         destination.leaders.add(prefix)
         self.next: dict[Node, list[Arc]] = {}  # the best attested first
-        self.doors: dict[Interface, list[Place]] = {}
-        self.outside: set[Node] = set()  # on its spines, and before the doors of its tails
-        self.inside: set[Node] = set()  # from those doors on
-        self.missed_doors: set[Interface] = set()  # of a tail: those that aimed flows did not pass
+        self.ingresses: dict[Interface, list[Place]] = {}
+        self.outside: set[Node] = set()  # on its spines, and before the ingresses of its tails
+        self.inside: set[Node] = set()  # from those ingresses on
+        self.missed_ingresses: set[Interface] = (
+            set()
+        )  # of a tail: those that aimed flows did not pass
         self.loose: list[Interface] = []  # that it leads to and not on from
         self.fresh: list[Arc] = []  # that no search has looked at
         self.early_ends: Counter[Interface] = Counter()  # flows that went no further
@@ -105,7 +107,7 @@ class Tree:
         """Forget every step, as after a route change."""
         for steps in self.next, self._before, self._steps, self._sightings, self.answered:
             steps.clear()
-        self.doors, self.loose, self.missed_doors = {}, [], set()
+        self.ingresses, self.loose, self.missed_ingresses = {}, [], set()
         self.revisions += 1
 
     def add(self, link: Link, evidence: Evidence) -> bool:
@@ -144,7 +146,7 @@ class Tree:
         return self._steps[arc][1] is Evidence.GUESSED
 
     def onward(self, node: Node) -> list[Arc] | None:
-        """Its own next hops, or the base's on the way to a door."""
+        """Its own next hops, or the base's on the way to an ingress."""
         arcs = self.next.get(node)
         if arcs is None and self.base and node in self.base.outside:
             return self.base.next.get(node, [])[:1]
@@ -219,8 +221,8 @@ class Tree:
         return is_own or (last_hop in self.answered and self.ends_at(last_hop.node))
 
     def join_ends(self, link: Link) -> None:
-        """Ends that follow one router are parallel links or faces, as a rule. Those that follow
-        different routers may be anycast sites, filters or providers, and stay apart."""
+        """Ends that follow one router are parallel links or reply sources, as a rule. Those that
+        follow different routers may be anycast sites, filters or providers, and stay apart."""
         self.refresh()
         if self.loops or not self.ends_at(link.far.node):
             return
@@ -255,15 +257,17 @@ class Tree:
         return self._sightings.get(interface, [])
 
     def draw_place(self, node: Node, random: Random) -> Place | None:
-        """Where to meet a router: where a flow has, or else by a random way back to a door."""
+        """Where to meet a router: where a flow has, or else by a random way back to an ingress."""
         met = [self._sightings[each] for each in node.interfaces if each in self._sightings]
         if not met or random.getrandbits(1):
             hops = 0
             while hops < constants.LONGEST_PATH:
                 arcs = self._before.get(node, ())
-                doors = [self.doors[each] for each in node.interfaces if each in self.doors]
-                if doors and not random.randrange(len(arcs) + 1):
-                    vantage, hop = random.choice(random.choice(doors))
+                ingresses = [
+                    self.ingresses[each] for each in node.interfaces if each in self.ingresses
+                ]
+                if ingresses and not random.randrange(len(arcs) + 1):
+                    vantage, hop = random.choice(random.choice(ingresses))
                     return vantage, hop + hops
                 if not arcs:
                     break
@@ -276,7 +280,7 @@ class Tree:
         if node not in known and hops < constants.LONGEST_PATH:
             known[node] = vantages = 0
             for each in node.interfaces:
-                for vantage, _ in self.doors.get(each, ()):
+                for vantage, _ in self.ingresses.get(each, ()):
                     vantages |= 1 << vantage
             for arc in self._before.get(node, ()):
                 vantages |= self.passing(arc.near, known, hops + 1)
@@ -289,7 +293,7 @@ class Tree:
         seen, queue = {node}, [(node, 0)]
         for node, hops in queue:
             for each in node.interfaces:
-                for vantage, hop in self.doors.get(each, ()):
+                for vantage, hop in self.ingresses.get(each, ()):
                     found.setdefault(vantage, hop + hops)
             for arc in self._before.get(node, ()):
                 if arc.near not in seen:

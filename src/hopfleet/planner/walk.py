@@ -39,7 +39,7 @@ class Walk:
         None if it cannot be told. With `insist`, any way will do for a flow that takes several.
         """
         self._reading.update()
-        for _ in range(constants.TRIES):
+        for _ in range(constants.PASSES):
             if (legs := await self._place_silences(start, hop)) is None:
                 return None
             unproven = [leg for leg in legs if leg.proof and not await leg.proof]
@@ -49,7 +49,7 @@ class Walk:
             if silences != self._reading.nameless:  # a proof has found one of them untrue
                 continue
             if is_heard and all(self._will_do(leg, insist) for leg in unproven):
-                self._tracer.twofold.prove_links(self._flow)
+                self._tracer.recurring.prove_links(self._flow)
                 return self._commit(legs)
             break
         return None
@@ -91,7 +91,7 @@ class Walk:
         legs: list[_Leg] = []
         loops = tree.loops
         for _ in range(3 * constants.LONGEST_PATH):
-            if await self._has_met_twofold(at, legs):
+            if await self._has_met_recurring(at, legs):
                 return None
             tree.refresh()
             if not loops and (tree.loops or self._finds_loop()):
@@ -108,8 +108,8 @@ class Walk:
                 continue
             if self._reading.ends_at(at, hop, free, last):
                 if at is tree.goal and not tree.loops and self._step in ("span", "graft"):
-                    await self._tracer.twofold.look_past(self._flow, hop, at.address)
-                    if await self._has_met_twofold(at, legs):
+                    await self._tracer.recurring.look_past(self._flow, hop, at.address)
+                    if await self._has_met_recurring(at, legs):
                         return None
                 return [*legs, self._last_leg(at, hop, free)]
             if last == free:
@@ -126,7 +126,7 @@ class Walk:
                 await self._ask(Advice([], free, footprint), hop, free, last)
             elif (advice := self._advise(head, free, last)).hop:
                 await self._ask(advice, hop, free, last)
-            elif self._passes_twofold(advice.path):
+            elif self._passes_recurring(advice.path):
                 await self._ask(Advice([], free), hop, free, last)
             elif not last:
                 return legs + _inferred_legs(advice.path, Evidence.GUESSED)
@@ -138,23 +138,23 @@ class Walk:
                 legs.append(_Leg(link.near, at, link.between, evidence))
         return None
 
-    async def _has_met_twofold(self, at: Interface, legs: list[_Leg]) -> bool:
+    async def _has_met_recurring(self, at: Interface, legs: list[_Leg]) -> bool:
         """Whether it has taken such an address for a router, so that another walk must try."""
-        twofold, tree = self._tracer.twofold, self._tree
-        if trial := twofold.suspicion(self._flow):
+        recurring, tree = self._tracer.recurring, self._tree
+        if trial := recurring.suspicion(self._flow):
             await trial
             self._reading.update()
-        if not twofold.addresses:
+        if not recurring.addresses:
             return False
-        if tree.goal and tree.goal.address in twofold.addresses:
+        if tree.goal and tree.goal.address in recurring.addresses:
             tree.goal = None
-        return any(each.address in twofold.addresses for each in (at, *[k.near for k in legs]))
+        return any(each.address in recurring.addresses for each in (at, *[k.near for k in legs]))
 
-    def _passes_twofold(self, path: list[Step]) -> bool:
+    def _passes_recurring(self, path: list[Step]) -> bool:
         """The graph keeps the links that such an address had before it was found out."""
-        twofold = self._tracer.twofold.addresses
-        return bool(twofold) and any(
-            k.address in twofold for at in path for k in at.node.interfaces
+        recurring = self._tracer.recurring.addresses
+        return bool(recurring) and any(
+            k.address in recurring for at in path for k in at.node.interfaces
         )
 
     def _mends(self, at: Interface) -> bool:
@@ -164,7 +164,7 @@ class Walk:
         if self._step != "span" or not tracer.proving.doubted:
             return False
         if not self._is_mending and (
-            tree.mendings >= constants.TRIES or self._flow.vantage in tracer.proving.unsteady
+            tree.mendings >= constants.STRIKES or self._flow.vantage in tracer.proving.unsteady
         ):
             return False
         if not any(map(tracer.is_doubted, tree.spine(at.node))):

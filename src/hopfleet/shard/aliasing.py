@@ -58,9 +58,9 @@ class Aliasing:
                 self._resolver.hint(address, identity)
 
     def vantage_for(self, address: Address) -> int:
-        vantage, desk = self._seen_by.get(address), self._prober.desk
-        if vantage is None or not desk.is_alive(vantage):
-            return self._random.choice(desk.alive or [0])
+        vantage, lessor = self._seen_by.get(address), self._prober.lessor
+        if vantage is None or not lessor.is_alive(vantage):
+            return self._random.choice(lessor.alive or [0])
         return vantage
 
     async def ask(
@@ -87,7 +87,7 @@ class Aliasing:
         while self._unlocated and not self.stopped:
             address, landmark = self._unlocated.popleft()
             vantage = landmark * self._vantages // LANDMARKS
-            if not self._prober.desk.is_alive(vantage):
+            if not self._prober.lessor.is_alive(vantage):
                 continue
             echo = await self._probe(Method.ICMP, address, vantage, MAX_HOP_LIMIT, LANDMARK_RANK)
             if echo and echo.outcome is Outcome.REACHED:

@@ -18,10 +18,10 @@ from hopfleet.shard.attendance import Attendance
 from hopfleet.shard.booker import MOST_CLAIMS, Booker
 from hopfleet.shard.bounds import Bounds
 from hopfleet.shard.copies import Copies
-from hopfleet.shard.desk import Desk
 from hopfleet.shard.discovery import Discovery
 from hopfleet.shard.gauges import Gauges
 from hopfleet.shard.last_hops import TightLastHops
+from hopfleet.shard.lessor import Lessor
 from hopfleet.shard.meanings import Meanings
 from hopfleet.shard.notebook import Notebook
 from hopfleet.shard.outlook import Outlook
@@ -45,13 +45,13 @@ class Dispatcher:
         self,
         job: Job,
         index: int,
-        desk: Desk,
+        lessor: Lessor,
         notebook: Notebook,
         now: float,
         tight: TightLastHops | None = None,
     ) -> None:
-        self.now, self.desk, self.tasks = now, desk, Tasks()
-        self.booker, self.gauges = Booker(index, desk.epoch), Gauges(len(job.vantages))
+        self.now, self.lessor, self.tasks = now, lessor, Tasks()
+        self.booker, self.gauges = Booker(index, lessor.epoch), Gauges(len(job.vantages))
         self.heat, self.load_s, self.note = self.gauges.heat, self.gauges.load_s, notebook.note
         self.learned_rate = self.gauges.learned_rate
         self.subscribe, self.addresses = notebook.subscribe, AddressIds()
@@ -62,14 +62,14 @@ class Dispatcher:
         self._notebook, self._outlook = notebook, Outlook(job, self.gauges, tight)
         self._places = Places(self, self.gauges, self._outlook)
         self.revise(job)
-        self._ids = itertools.count((desk.epoch % (1 << 20) << 8 | index) << 34)
+        self._ids = itertools.count((lessor.epoch % (1 << 20) << 8 | index) << 34)
         self._order = itertools.count()
         self._unclaimed: deque[Request] = deque()
         self._claimed: dict[int, Request] = {}
         self._leased: dict[int, Request] = {}
         self._copies, self._discovery = Copies(self, self._outlook), Discovery(self._outlook)
         self._witness = Witness(self.booker, self.gauges, self._outlook, self._discovery, now)
-        self.attendance = Attendance(desk, len(job.vantages), now)
+        self.attendance = Attendance(lessor, len(job.vantages), now)
         self._meanings, self._bounds = Meanings(self), Bounds(len(job.vantages), len(job.targets))
         self._held: defaultdict[int, list[Request]] = defaultdict(list)
         self._sleepers: list[tuple[float, int, Future[None]]] = []
@@ -99,7 +99,7 @@ class Dispatcher:
         request.footprint, request.step = tuple(footprint), like[0]
         request.streams, request.flags = self._outlook.sort(flow, hop_limit, footprint, like)
         if not self._bounds.admit(flow, hop_limit):
-            self.desk.counters["out_of_bounds"] += 1
+            self.lessor.counters["out_of_bounds"] += 1
             self.tasks.resolve(request, None)
         elif self._is_barred(flow):
             self.tasks.resolve(request, None)
@@ -130,8 +130,8 @@ class Dispatcher:
         return alarm
 
     def tick(self, now: float) -> None:
-        self.now, desk = now, self.desk
-        for probe_id in desk.expire(now):
+        self.now, lessor = now, self.lessor
+        for probe_id in lessor.expire(now):
             if request := self._leased.pop(probe_id, None):
                 self._unclaimed.append(request)
         if self.replay and now >= self.replay.ends_at:
@@ -149,7 +149,7 @@ class Dispatcher:
 
     def booking(self, now: float, may_claim: bool) -> Booking | None:
         claims = self._claims(now) if may_claim and self.booker.is_ready else []
-        return self.booker.ask(claims, self.desk.lead_s, now, eager=bool(self._claimed))
+        return self.booker.ask(claims, self.lessor.lead_s, now, eager=bool(self._claimed))
 
     def lease(self, slots: Slots, now: float, authority_until: float) -> None:
         if (booked := self.booker.accept(slots, now)) is None:
@@ -177,7 +177,7 @@ class Dispatcher:
                 flow.purpose is None,
             )
             self._leased[probe.id] = request
-            self.desk.lease(flow.vantage, probe)
+            self.lessor.lease(flow.vantage, probe)
 
     def deliver(self, vantage: int, results: Iterable[Result]) -> None:
         hops = self._notebook.hops
@@ -212,7 +212,7 @@ class Dispatcher:
         self._hand_over(request, await self._meanings.settle(request.flow, result))
 
     def _take_failure(self, vantage: int, result: Result) -> None:
-        self.desk.counters[_NO_HOP[result.outcome]] += 1
+        self.lessor.counters[_NO_HOP[result.outcome]] += 1
         if result.outcome is Outcome.LATE:
             self._witness.take_late(vantage, result)
         elif result.outcome is Outcome.COPY:
@@ -240,7 +240,7 @@ class Dispatcher:
         return is_awaited and (self.attendance.is_new(self.now) or not request.flags & LIVE)
 
     def _claims(self, now: float) -> list[Claim]:
-        desk, delay_s, places = self.desk, self.gauges.delay_s, self._places or None
+        lessor, delay_s, places = self.lessor, self.gauges.delay_s, self._places or None
         claims: list[Claim] = []
         while self._unclaimed and len(claims) < MOST_CLAIMS:
             request = self._unclaimed.popleft()
@@ -248,7 +248,7 @@ class Dispatcher:
             vantage = flow.vantage
             if self._is_barred(flow):
                 self.tasks.resolve(request, None)
-            elif desk.is_alive(vantage):
+            elif lessor.is_alive(vantage):
                 if places and places.holds(request):
                     continue
                 if self._is_too_deep(request) or self._discovery.holds(request):
@@ -265,7 +265,7 @@ class Dispatcher:
                         hop,
                         flags,
                         flow.rank,
-                        desk.notice_s(vantage),
+                        lessor.notice_s(vantage),
                         delay_s(flow, hop, footprint),
                         request.streams,
                         chances,

@@ -104,7 +104,7 @@ class Meanings:
         """Then even an Echo that it ignores draws a Time Exceeded at that hop. Without such proof,
         a refusal that looks like the last router's makes no further hop, and so no link."""
         way = Flow(flow.vantage, Method.ICMP, address, flow.number, purpose=Purpose.ALIAS)
-        echo = await self._ask(way, hop, [], constants.REFILL_S, tries=constants.FEW_TRIES)
+        echo = await self._ask(way, hop, [], constants.REFILL_S, tries=constants.PROBE_TRIES)
         return echo is not None and echo.outcome is Outcome.TIME_EXCEEDED
 
     async def _ask(
@@ -113,7 +113,7 @@ class Meanings:
         hop: int,
         footprint: Footprint,
         wait_s: float,
-        tries: int = 2 * constants.FEW_TRIES,
+        tries: int = 2 * constants.PROBE_TRIES,
     ) -> Result | None:
         """The first answer. A bucket refills during each wait."""
         for _ in range(tries):

@@ -54,7 +54,7 @@ class Place:
             return doubt
         if hops and not min(hops) - NEAR_HOPS <= hop <= max(hops) + NEAR_HOPS:
             return 0.0
-        return doubt * (self._cleared[self._spot(way, hop)] < CLEARING_FLOWS)
+        return doubt * (self._cleared[self._key(way, hop)] < CLEARING_FLOWS)
 
     def take(self, flow: Flow, result: Result, way: Way) -> None:
         hop, has_expired = result.hop_limit, result.outcome is Outcome.TIME_EXCEEDED
@@ -68,7 +68,7 @@ class Place:
         if self._leads_here(result):
             self._see(way, hop + 1)
         if hop not in flow.results and (result.responder or not self.may_be_silent):
-            self._cleared[self._spot(way, hop)] += 1
+            self._cleared[self._key(way, hop)] += 1
         # A loop would have drawn a Time Exceeded, from this router or from the next.
         if is_past and not has_expired and (result.responder or result.wait_s >= LATE_S):
             self._ends_there.setdefault(toward(flow), False)
@@ -81,7 +81,7 @@ class Place:
         responder, are_one = result.responder, self._gauges.are_one
         return responder is not None and any(are_one(responder, a) for a in self.router.after)
 
-    def _spot(self, way: Way, hop: int) -> object:
+    def _key(self, way: Way, hop: int) -> object:
         return (way[0], hop - min(self.hops[way])) if way in self.hops else (way, hop)
 
 

@@ -22,9 +22,9 @@ from hopfleet.core.tasks import Future
 from hopfleet.planner.probing import Flow, Plan, Prober, Row
 from hopfleet.planner.survey import SHARED, Survey
 from hopfleet.shard.aliasing import Aliasing
-from hopfleet.shard.desk import Desk
 from hopfleet.shard.dispatcher import Dispatcher
 from hopfleet.shard.last_hops import TightLastHops
+from hopfleet.shard.lessor import Lessor
 from hopfleet.shard.liaison import Liaison
 from hopfleet.shard.live import trace_live
 from hopfleet.shard.live_turns import LiveTurns
@@ -80,10 +80,10 @@ class Shard:
         self._ahead_s = max(unix_time or now, pc.max(tables["hops"]["time"]).as_py() or 0) - now
         now += self._ahead_s
         self._job, self._index = job, index
-        self._desk = Desk(job, round, epoch, now)
+        self._lessor = Lessor(job, round, epoch, now)
         self._notebook = Notebook()
         tight = TightLastHops.of(job, previous)
-        self.prober = prober = Dispatcher(job, index, self._desk, self._notebook, now, tight)
+        self.prober = prober = Dispatcher(job, index, self._lessor, self._notebook, now, tight)
         self._saving: dict[str, list[Row]] | None = None
         self._taken_at = self._noted_at = now  # the last batch, and the one before it
         self._counted: deque[tuple[float, int]] = deque()  # times, and the probes until then
@@ -119,8 +119,8 @@ class Shard:
             and prober.now < came_at + (GATHER_S if agents else DESERTED_S)
         ):
             await prober.sleep(TICK_S)
-            if len(self._desk.alive) > agents or not (agents or self._may_probe):
-                agents, came_at = len(self._desk.alive), prober.now
+            if len(self._lessor.alive) > agents or not (agents or self._may_probe):
+                agents, came_at = len(self._lessor.alive), prober.now
         await self.plan.run()
 
     async def _linger(self) -> None:
@@ -138,10 +138,10 @@ class Shard:
             if not (tasks.ready and has_time()):
                 break
         gap_s = now - self._ticked_at
-        self._desk.note_pace(gap_s, is_behind=self._was_busy or gap_s > LATE_TICK_S)
+        self._lessor.note_pace(gap_s, is_behind=self._was_busy or gap_s > LATE_TICK_S)
         self._ticked_at, self._was_busy = now, self.busy
         has_probes = self._may_probe and self.prober.waiting > 0
-        self._desk.note_need(has_probes or not self._index, now + self._ahead_s)
+        self._lessor.note_need(has_probes or not self._index, now + self._ahead_s)
         if self._aliasing and now > self._heard_all_at + ALIAS_GRACE_S:
             self._aliasing.stopped = True
 
@@ -152,7 +152,7 @@ class Shard:
     def booking(self, now: float, authority_until: float) -> Booking | None:
         """For the calendar, after each tick. Hand the answer to `lease` before asking again."""
         self._may_probe = now < authority_until
-        is_awake = now + self._ahead_s >= self._desk.awake_at
+        is_awake = now + self._ahead_s >= self._lessor.awake_at
         may_claim = self._may_probe and is_awake and len(self._notebook) < MOST_UNSAVED
         return self.prober.booking(now + self._ahead_s, may_claim)
 
@@ -160,25 +160,25 @@ class Shard:
         self.prober.lease(slots, now + self._ahead_s, authority_until + self._ahead_s)
 
     def receive(self, ask: Ask, send: Callable[[Grant], None], now: float) -> None:
-        self.prober.deliver(*self._desk.receive(ask, send, now + self._ahead_s))
+        self.prober.deliver(*self._lessor.receive(ask, send, now + self._ahead_s))
 
     def dispatch(self, now: float) -> None:
         """Send the Grants that are due. Call after every `tick` and `lease`."""
-        self._desk.dispatch(now + self._ahead_s)
+        self._lessor.dispatch(now + self._ahead_s)
 
     def take_findings(self) -> Findings | None:
         """The next batch. Save it, call `mark_saved`, and only then take another."""
-        self._desk.cut()
+        self._lessor.cut()
         self._noted_at, self._taken_at = self._taken_at, self.prober.now
         findings, rows = self._notebook.take()
         if not findings:
-            self._desk.mark_saved()  # results that make no finding have nothing to wait for
+            self._lessor.mark_saved()  # results that make no finding have nothing to wait for
             return None
         self._saving = rows
         return findings
 
     def mark_saved(self) -> None:
-        self._desk.mark_saved()
+        self._lessor.mark_saved()
         self._liaison.announce(self._saving or {}, self._noted_at)
         self._saving = None
 
@@ -201,7 +201,7 @@ class Shard:
     def done(self) -> bool:
         """All work is finished and saved, and the agents have been told so."""
         aliased = self._aliasing is None or (self._liaison.has_heard_all and self._aliasing.idle)
-        return self._lingering.done and aliased and self._is_saved and not self._desk.unsaved_acks
+        return self._lingering.done and aliased and self._is_saved and not self._lessor.unsaved_acks
 
     def status(self, now: float) -> ShardStatus:
         prober, progress, counted = self.prober, self.plan.progress(), self._counted
@@ -218,11 +218,11 @@ class Shard:
             probes=prober.sent,
             probes_per_s=(prober.sent - counted[0][1]) / max(now - counted[0][0], TICK_S),
             waiting=prober.waiting,
-            agents=[names[vantage] for vantage in self._desk.alive if not self._desk.rests],
-            counters=dict(self._desk.counters + self._liaison.counters)
+            agents=[names[vantage] for vantage in self._lessor.alive if not self._lessor.rests],
+            counters=dict(self._lessor.counters + self._liaison.counters)
             | {f"probes_{step}": count for step, count in prober.counters.items()},
             hottest=self._liaison.loads,
-            flapping=[names[vantage] for vantage in self._desk.flapping],
+            flapping=[names[vantage] for vantage in self._lessor.flapping],
             passes=progress.passes,
             blind=[names[vantage] for vantage in progress.blind],
             deaf=[names[vantage] for vantage in prober.gauges.deaf(now + self._ahead_s)],

@@ -22,17 +22,17 @@ class Names:
         self._listed = {router.name for router in map_.inventory}
 
     def addresses(self, name: str) -> Array:
-        """Those of a router, of an AS's routers or within a block, and their other faces."""
+        """Those of a router, of an AS's routers or within a block, with all reply sources."""
         router = self._index.addresses.router
         if not self._is_group(name):
-            return self.with_faces(np.flatnonzero(router == self._map.router_id(name)))
+            return self.with_reply_sources(np.flatnonzero(router == self._map.router_id(name)))
         number = _AS.fullmatch(name)
         own = self._map.operated_by(int(number[1])) if number else self._map.interfaces_in(name)
-        return self.with_faces(own)
+        return self.with_reply_sources(own)
 
-    def with_faces(self, ids: Array) -> Array:
-        """A tree holds one face of a router for all vantages."""
-        held, shown = self._faces
+    def with_reply_sources(self, ids: Array) -> Array:
+        """A tree holds one reply source of a router for all vantages."""
+        held, shown = self._reply_sources
         ids = np.union1d(ids, held[np.isin(shown, ids)])
         return np.union1d(ids, shown[np.isin(held, ids)])
 
@@ -76,6 +76,6 @@ class Names:
         return Wires(index, np.arange(len(index.links.far)), index.addresses.router)
 
     @cached_property
-    def _faces(self) -> tuple[Array, Array]:
+    def _reply_sources(self) -> tuple[Array, Array]:
         keys = distinct(ix.pair_key(ix.low(self._index.faces.key), self._index.faces.face))
         return ix.high(keys), ix.low(keys)

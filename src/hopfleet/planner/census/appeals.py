@@ -37,7 +37,7 @@ class Appeals:
     @property
     def awaited(self) -> set[int]:
         unasked = set[int]().union(*(vantages for _, vantages in self._context.unasked))
-        hopeful = {vantage for vantage in unasked if self._tries[vantage] < constants.FEW_TRIES}
+        hopeful = {vantage for vantage in unasked if self._tries[vantage] < constants.STRIKES}
         return hopeful - self._context.vantages.bad
 
     def hear(self, flow: Flow, reply: Result) -> None:

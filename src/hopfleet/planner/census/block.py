@@ -190,7 +190,7 @@ class Block:
         self._present.intersection_update(self._context.vantages.hearing())
         self._views.forget()
         self.precedents = Precedents(self._context, self._views)
-        few = list(failed)[:: math.ceil(len(failed) / constants.FEW_TRIES)]
+        few = list(failed)[:: math.ceil(len(failed) / constants.FEW_PREFIXES)]
         await self._prober.tasks.gather(self.trace(p, is_canvass=p == few[0]) for p in few)
         ends = self._saved.ends
         if any(end.last_hop for end in ends.values()):
@@ -305,7 +305,7 @@ class Block:
         if address and ending is not Ending.LOOP and is_identity(address):
             self._behind[address] += 1
             if self._behind[address] in _TWINS_AT:
-                for _ in range(constants.FEW_TRIES):
+                for _ in range(constants.FLOW_TRIES):
                     self._work.start(self._find_twin(view, prefix, end))
 
     async def _find_twin(self, view: View, prefix: int, end: End) -> None:

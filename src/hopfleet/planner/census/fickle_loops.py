@@ -101,5 +101,5 @@ async def sample(
     results = await asker.ask_of(trace, asks, "among")
     if asks and not any(each.responder for each in results):  # its bucket may be empty
         await asker.pause()
-        results = await asker.ask_of(trace, asks[: constants.FEW_TRIES], "among")
+        results = await asker.ask_of(trace, asks[: constants.PROBE_TRIES], "among")
     return {r.responder for r in results if r.responder and r.outcome is Outcome.TIME_EXCEEDED}

@@ -29,7 +29,7 @@ async def earlier_flow(asker: Asker, loop: Trace, turn: range) -> int | None:
     if any(seen <= first_turns.get(each, set()) for each in _members(loop, seen)):
         return None
     back = range(max(before[0] - constants.HOPS_AT_ONCE, 1), turn[0])
-    for tries in range(constants.FEW_TRIES):  # one lost reply could hide the only sign
+    for tries in range(constants.PROBE_TRIES):  # one lost reply could hide the only sign
         due = [hop for hop in back if hop not in loop.routers and loop.misses.get(hop, 0) <= tries]
         await asker.ask_of(loop, [(hop, []) for hop in due], "back")
     if not _may_have_turned(loop, back, turn):

@@ -295,7 +295,7 @@ class Inquiry:
         """By the steady flow, or that of the `number`. None if no router answers, or the vantage
         stays cut off."""
         counterparts = self._precedents.counterparts
-        for _ in range(constants.FEW_TRIES):
+        for _ in range(constants.FLOW_TRIES):
             trace = begun or view.asker.new_trace(self._prefix)
             if number is not None:
                 trace.flow.number = number

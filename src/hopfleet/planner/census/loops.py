@@ -84,7 +84,7 @@ class Loops:
         await self._look_before(trace, hop)
         verdict = await way_back(context, trace, turn)
         before, a = routers.get(hop - 1), routers.get(hop)
-        tries = constants.FEW_TRIES if verdict is WayBack.YES else constants.MOST_TRIES
+        tries = constants.PROBE_TRIES if verdict is WayBack.YES else constants.MOST_TRIES
         if a and len(await sample(self._asker, trace, hop, {a}, tries) | {a}) > 1:
             # Behind a per-packet balancer, `a` may have come from another branch than the turn.
             members = {router for at, router in routers.items() if at > turn[-1]}
@@ -96,7 +96,7 @@ class Loops:
             return turn, verdict
         await self._look_before(trace, hop - 1)
         if is_second := await is_second_turn(context, trace, turn):
-            await self._router(trace, hop - 2, None, constants.FEW_TRIES)
+            await self._router(trace, hop - 2, None, constants.PROBE_TRIES)
             return await self._read(trace, range(hop - 1, hop + 1))
         return turn, WayBack.TORN if is_second is None else verdict
 
@@ -205,14 +205,14 @@ class Loops:
         later = range(hop + period, trace.top + 1, period)
         expected = next((trace.routers[each] for each in later if each in trace.routers), None)
         is_lossy = expected and any(each in trace.misses for each in later)
-        tries = constants.MOST_TRIES if is_lossy else constants.FEW_TRIES
+        tries = constants.MOST_TRIES if is_lossy else constants.PROBE_TRIES
         return expected, await self._router(trace, hop, expected, tries)
 
     async def _router(
         self, trace: Trace, hop: int, expected: Address | None, tries: int = 0
     ) -> Address | None:
         """Retries wait for a token, and for a slow router's answer."""
-        tries = tries or (constants.FEW_TRIES if expected else 1)
+        tries = tries or (constants.PROBE_TRIES if expected else 1)
         while hop > 0 and hop not in trace.routers and not trace.refusal:
             if (misses := trace.misses.get(hop, 0)) >= tries or hop in trace.zeroes:
                 break

@@ -10,7 +10,7 @@ from typing import NamedTuple
 from hopfleet.core.addresses import Address
 from hopfleet.planner import constants
 from hopfleet.planner.blocks import ALLOCATION_BITS
-from hopfleet.planner.census.records import Record
+from hopfleet.planner.census.records import RouterRecord
 from hopfleet.planner.census.trace import Trace
 from hopfleet.planner.census.view import View
 from hopfleet.topology.ends import End, is_quoted
@@ -41,7 +41,7 @@ class Opinion(NamedTuple):
         return is_quoted(self.trace, self.end)
 
     @property
-    def record(self) -> Record:
+    def record(self) -> RouterRecord:
         return self.view.record(self.trace, self.address, self.end.hop)
 
     @property

@@ -11,7 +11,7 @@ from hopfleet.topology.ends import End
 
 
 @dataclass(slots=True)
-class Record:
+class RouterRecord:
     ends: int = 0
     end_hops: Counter[int] = field(default_factory=Counter)
     passes: int = 0
@@ -64,7 +64,7 @@ class Record:
     def silences(self) -> int:
         """That rule out a refusal, where some are lost."""
         tries = math.log(constants.FALSE_END_RISK, self.losing)
-        return min(math.ceil(tries), 2 * constants.FEW_TRIES)
+        return min(math.ceil(tries), 2 * constants.PROBE_TRIES)
 
     @property
     def is_strained(self) -> bool:

@@ -79,7 +79,7 @@ class Refusals:
         """A silence says so only if no limit can explain it."""
         prober, sent = self._prober, sent._replace(wait_s=max(sent.wait_s, constants.LATE_REPLY_S))
         await prober.until(outages.due(sent.time))
-        for tries in range(2 * constants.FEW_TRIES):
+        for tries in range(2 * constants.PROBE_TRIES):
             await prober.sleep(tries * constants.REFILL_S * self._context.random.random())
             if not (result := await repeat(prober, sent, [(sent.responder, 1.0)], "refusal")):
                 return False

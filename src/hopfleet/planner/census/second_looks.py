@@ -65,7 +65,7 @@ class SecondLooks:
                 has_lasted = old.since is None or outages.has_lasted(old.since, trace.since)
                 repeat.since = None if has_lasted else old.since
         if repeat.since is not None:
-            if self._falls[prefix] > constants.FEW_TRIES:
+            if self._falls[prefix] > constants.STRIKES:
                 return False
             self.start(prefix, opinion.view.vantage, repeat)
         if former or repeat.since is not None:

@@ -184,7 +184,7 @@ class Stops:
 
         # Refusals often have a tight limit of their own.
         silent = sum(ends[prefix].ending <= Ending.REACHED for prefix in allowed)
-        count = min(silent, constants.MOST_OPINIONS, constants.FEW_TRIES * len(views))
+        count = min(silent, constants.MOST_OPINIONS, constants.FEW_PREFIXES * len(views))
         asks = list(islice(zip(cycle(views), cycle(allowed)), max(count, len(views))))
         await context.prober.tasks.each(asks, ask, min(len(asks), WITNESSES_AT_ONCE))
         if beyond:
@@ -337,7 +337,7 @@ class Stops:
 
     async def _hear(self, view: View, prefix: int, end: End) -> Opinion | None:
         """None if it sees nothing, or stays cut off."""
-        for _ in range(constants.FEW_TRIES):
+        for _ in range(constants.FLOW_TRIES):
             trace = view.asker.new_trace(prefix)
             await view.window.enter(0)
             try:

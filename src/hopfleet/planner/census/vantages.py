@@ -50,7 +50,7 @@ class Vantages:
     def judge(self, vantage: int, *, saw_less: bool) -> None:
         record = self._records[vantage]
         record.strikes = record.strikes + 1 if saw_less else 0
-        if record.strikes >= constants.FEW_TRIES:
+        if record.strikes >= constants.STRIKES:
             self.bad.add(vantage)
         else:
             self.bad.discard(vantage)

@@ -19,7 +19,7 @@ from hopfleet.core.tasks import Turnstile
 from hopfleet.planner import constants
 from hopfleet.planner.census.asker import NOBODY, Asker, Unheard
 from hopfleet.planner.census.loops import Loops
-from hopfleet.planner.census.records import Record
+from hopfleet.planner.census.records import RouterRecord
 from hopfleet.planner.census.repeat import Repeat
 from hopfleet.planner.census.trace import Trace
 from hopfleet.planner.probing import Footprint, Unsent
@@ -60,7 +60,7 @@ class View:
         self._is_fickle = False  # one flow has taken two paths
         self._is_patchy = False  # some router is on a branch that few probes take
         self._lengths = Lengths()
-        self._records: dict[Address | int, Record] = {}
+        self._records: dict[Address | int, RouterRecord] = {}
         self._loops = Loops(asker)
         self._rested_at: dict[int, float] = {}  # by hop
         self._lossy_hops: set[int] = set()  # after which a router's refusals have been lost
@@ -69,12 +69,12 @@ class View:
     def first_hop(self) -> int:
         return self.start or round(self._context.usual_start)
 
-    def record(self, trace: Trace, address: Address, hop: int) -> Record:
+    def record(self, trace: Trace, address: Address, hop: int) -> RouterRecord:
         key = address if trace.names_router(address) else hop
         # An address keeps its record, though it may prove to be another router's.
         if key not in self._records:
             first = self._context.router(key) if isinstance(key, bytes) else key
-            self._records[key] = self._records.setdefault(first, Record())
+            self._records[key] = self._records.setdefault(first, RouterRecord())
         return self._records[key]
 
     def leads(self, near: Address, far: Address) -> bool:
@@ -138,7 +138,7 @@ class View:
             for hop in [hop for hop, router in trace.routers.items() if router == source][:1]:
                 is_steady = await self._is_steady(trace, hop)
                 trace.is_fickle = not (is_steady and await self._is_steady(trace, trace.top))
-        for _ in range(constants.FEW_TRIES):
+        for _ in range(constants.PASSES):
             if (refusal := trace.refusal) and not refusal.quoted_hop_limit:
                 asks = [(refusal.hop_limit + constants.SHORT_LOOK, [(refusal.responder, 1.0)])]
                 await self.asker.ask_of(trace, asks, "place", constants.DISCOVERY_S)
@@ -243,7 +243,7 @@ class View:
             self.learn_length(hop)
         self.learn(trace)
 
-    async def _ask_host_again(self, trace: Trace, record: Record) -> None:
+    async def _ask_host_again(self, trace: Trace, record: RouterRecord) -> None:
         """The route may have grown longer since it answered. Or a per-packet balancer has sent
         it a probe by a shorter branch than the router's."""
         top = trace.top
@@ -254,7 +254,7 @@ class View:
             record.is_next_to_hosts = not self._is_fickle
             record.is_trusted |= not record.passes
 
-    def _record_at_top(self, trace: Trace) -> Record:
+    def _record_at_top(self, trace: Trace) -> RouterRecord:
         return self.record(trace, trace.routers[trace.top], trace.top)
 
     async def _ask_for_refusal(self, trace: Trace, top: int) -> None:
@@ -265,7 +265,7 @@ class View:
             asks = [(hop, NOBODY) for hop in self.long_look(trace)[-1:]]
             await self.asker.ask_of(trace, asks, "far", constants.DISCOVERY_S)
 
-    async def _look_first(self, trace: Trace, top: int, record: Record) -> bool:
+    async def _look_first(self, trace: Trace, top: int, record: RouterRecord) -> bool:
         """No path is known to end at this router. One trace at a time finds out, so that a
         successor with a tight limit can answer, and more once it has. False if another has."""
         if not trace.ends_at(top):
@@ -276,10 +276,10 @@ class View:
             if record.is_trusted:
                 return False
             await self._repeat(trace)
-            if trace.misses.get(top, 0) >= constants.FEW_TRIES and not record.is_patchy:
+            if trace.misses.get(top, 0) >= constants.PROBE_TRIES and not record.is_patchy:
                 await self.asker.pause()  # it has run out of tokens, or answered twice by luck
                 await self._repeat(trace)
-            await self._insist(trace, top, constants.FEW_TRIES, 1)
+            await self._insist(trace, top, constants.PROBE_TRIES, 1)
             record.is_trusted |= trace.ends_at(top)
             return True
         finally:
@@ -320,14 +320,14 @@ class View:
         """The top router may have answered by a rare long branch, past which few probes would
         find the next. So the one that answers there most often takes its place."""
         top, address = trace.top, trace.routers[trace.top]
-        asks = [(top, [(address, 1.0)])] * constants.FEW_TRIES
+        asks = [(top, [(address, 1.0)])] * constants.PROBE_TRIES
         answers = await self.asker.ask_of(trace, asks, "repeat")
         heard = [each.responder for each in answers if each.outcome is Outcome.TIME_EXCEEDED]
         if sum(each.responder is not None for each in answers) > 2 * len(heard):
             self._record_at_top(trace).is_patchy = self._is_patchy = True  # most get past the end
         elif set(heard) - {address}:
             self._is_fickle = True
-            answers += await self.asker.ask_of(trace, asks * constants.FEW_TRIES, "repeat")
+            answers += await self.asker.ask_of(trace, asks * constants.PROBE_TRIES, "repeat")
             expired = [each for each in answers if each.outcome is Outcome.TIME_EXCEEDED]
             # One router's replies come back alike, from whichever address.
             backs = Counter(each.reply_hop_limit for each in expired)
@@ -336,7 +336,7 @@ class View:
             trace.take(usual)
             trace.flow.results[top] = usual
             # The other addresses may be another router's, and this one on a rare branch.
-            is_rare = constants.FEW_TRIES * sources[usual.responder] <= len(expired)
+            is_rare = constants.RARER * sources[usual.responder] <= len(expired)
             self._record_at_top(trace).is_patchy |= is_rare
 
     async def _insist(self, trace: Trace, top: int, least: int, look: int) -> None:
@@ -364,7 +364,7 @@ class View:
         is_doubtful = self._is_fickle or self._record_at_top(trace).passes > 0
         return max(distance(trace.arrival) - 1, trace.top + is_doubtful)
 
-    def _is_on_rare_branch(self, record: Record) -> bool:
+    def _is_on_rare_branch(self, record: RouterRecord) -> bool:
         """Or so it may be: a router with a tight limit looks the same."""
         is_suspect = record.is_patchy or (self._is_patchy and record.passes > record.ends)
         return is_suspect and (self._is_patchy or not record.is_strained)
@@ -373,11 +373,11 @@ class View:
         """The hops past the top whose silence is not yet convincing."""
         top, record = trace.top, self._record_at_top(trace)
         if top in self._lossy_hops and not (record.has_host or record.has_refused or trace.arrival):
-            least = 2 * constants.FEW_TRIES  # other work may keep that router's bucket drained
+            least = 2 * constants.PROBE_TRIES  # other work may keep that router's bucket drained
         if top in trace.zeroes and record.quotes:
-            least = 2 * constants.FEW_TRIES  # it has answered for the router before it
+            least = 2 * constants.PROBE_TRIES  # it has answered for the router before it
         is_rare = self._is_on_rare_branch(record)
-        if (is_rare or self.is_random) and trace.misses.get(top, 0) >= constants.FEW_TRIES:
+        if (is_rare or self.is_random) and trace.misses.get(top, 0) >= constants.PROBE_TRIES:
             least = constants.RAREST_BRANCH_TRIES  # few probes meet even this router
         if is_rare:
             tries = max(least, record.tries(constants.PATCHY_MISSES))
@@ -390,7 +390,7 @@ class View:
         most = self._horizon(trace) - top
         return [top + n for n in wanted if n <= most and trace.misses.get(top + n, 0) < wanted[n]]
 
-    def is_usual(self, trace: Trace, record: Record) -> bool:
+    def is_usual(self, trace: Trace, record: RouterRecord) -> bool:
         """Whether one more end like this needs no more than a descent and a second look."""
         if self.is_shunned or (trace.top in trace.zeroes and record.quotes):
             return False
@@ -407,7 +407,7 @@ class View:
         if widely and trace.asked_at < since:
             return True
         if trace.turn:  # the loop's own probes may have kept a tight router from answering
-            return trace.sweeps < constants.FEW_TRIES
+            return trace.sweeps < constants.PASSES
         record = self._record_at_top(trace)
         if trace.asked_at < record.rested_at:
             trace.sweeps = 0
@@ -428,7 +428,7 @@ class View:
         if trace.arrival:
             return 0
         if trace.is_refused_elsewhere:
-            return 2 * constants.FEW_TRIES
+            return 2 * constants.PROBE_TRIES
         record = self._record_at_top(trace)
         return record.silences() if record.has_refused and trace.top - 1 in self._lossy_hops else 1
 
@@ -438,7 +438,7 @@ class View:
         if loss <= constants.SLIGHT_LOSS or trace.top == trace.looked_past:
             return False
         is_risky = loss**trace.long_looks > constants.FALSE_END_RISK
-        return is_risky and trace.long_looks <= constants.FEW_TRIES
+        return is_risky and trace.long_looks <= constants.PROBE_TRIES
 
     def doubt_ends_at(self, hops: Sequence[int]) -> None:
         """Until a router there has a token again."""
@@ -486,7 +486,7 @@ class View:
         self.withdraw(trace, top, record)
         return False
 
-    def withdraw(self, trace: Trace, top: int, record: Record) -> None:
+    def withdraw(self, trace: Trace, top: int, record: RouterRecord) -> None:
         """The trace has gone on from that hop, or was refused."""
         record.ends = max(record.ends - 1, 0)
         record.end_hops -= Counter([top])
@@ -494,7 +494,7 @@ class View:
             trace.misses = {hop: count for hop, count in trace.misses.items() if hop <= trace.top}
             trace.long_looks = 1
 
-    def count_recovery(self, trace: Trace, top: int, record: Record) -> None:
+    def count_recovery(self, trace: Trace, top: int, record: RouterRecord) -> None:
         """A probe past that hop was answered, where an earlier one was not."""
         record.count_retry(self._prober.now, recovered=True)
         self._rested_at[top] = record.rested_at
@@ -513,7 +513,7 @@ class View:
         for tries in range(constants.MOST_TRIES):
             # Behind a per-packet balancer, a loop's routers take turns at each hop.
             goes_round = repeat.ending is Ending.LOOP and any(map(repeat.is_like, results))
-            if tries >= constants.FEW_TRIES and not (self.is_random or goes_round):
+            if tries >= constants.PROBE_TRIES and not (self.is_random or goes_round):
                 break
             [result] = await self.asker.ask_of(trace, [(hop, [(responder, 1.0)])], "repeat", wait_s)
             results.append(result)

@@ -193,7 +193,7 @@ class Views:
     def _elsewhere(self) -> list[int]:
         count, own = len(self._context.job.targets), set(self._prefixes)
         drawn = (self._context.random.randrange(count) for _ in range(constants.MOST_TRIES))
-        return [prefix for prefix in drawn if prefix not in own][: constants.FEW_TRIES]
+        return [prefix for prefix in drawn if prefix not in own][: constants.FEW_PREFIXES]
 
     async def _is_on_every_way(self, view: View, end: End) -> bool:
         """Whether the vantage meets this router on its way to other blocks too."""
@@ -203,7 +203,7 @@ class Views:
         for prefix in elsewhere:
             control = view.asker.new_trace(prefix)
             with suppress(Unsent, Unheard):
-                for _ in range(constants.FEW_TRIES):  # or one lost reply would clear a stop
+                for _ in range(constants.PROBE_TRIES):  # or one lost reply would clear a stop
                     await view.asker.ask(control, [end.hop], "control")
                     if control.top or control.refusal or control.arrival:
                         break

@@ -63,13 +63,13 @@ class WaysIn:
         views, gather = self._views, self._context.prober.tasks.gather
         tried = [each.view.vantage for each in (loop, *others)]
         # A fickle loop takes hundreds of probes, and its balancer may lie on every way.
-        left = constants.FEW_TRIES if loop.trace.is_fickle else constants.WAYS_INTO_LOOP
+        left = constants.FLOW_TRIES if loop.trace.is_fickle else constants.WAYS_INTO_LOOP
         wave: Sequence[Opinion | View] = others
         while not any(found := await gather(self._enter(loop, each) for each in wave)):
             if (left := left - len(wave)) <= 0:
                 return loop
             wave = []
-            for _ in range(min(left, constants.FEW_TRIES)):
+            for _ in range(min(left, constants.FLOW_TRIES)):
                 if not (view := views.best(tried, None) or views.best(tried := [], None)):
                     return loop
                 tried.append(view.vantage)

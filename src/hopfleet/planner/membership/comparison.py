@@ -169,7 +169,7 @@ class Comparison:
                 if address and hop and is_identity(address):
                     last_hop = tracer.graph.interface(address)
                     place = panel.at(vantage, hop, last_hop)
-                    if last_hop not in place.usual and address not in tracer.twofold.addresses:
+                    if last_hop not in place.usual and address not in tracer.recurring.addresses:
                         examine(prefix, place, [last_hop])
             self._last_hops = self._last_hops or tracer.tasks.spawn(self._find_last_hops())
             await self._last_hops

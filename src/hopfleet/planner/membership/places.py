@@ -178,11 +178,11 @@ class Panel:
         self._prefixes += prefixes * (self._part is Part.OUTER)
         wanted = max(int(self._each * self._prefixes / PROBES_A_VANTAGE), FEWEST_VANTAGES)
         tracer, tree = self._tracer, self._tree
-        doors = (tree.base or tree).doors
-        if (count := min(wanted, len(doors)) - len(self._vantages)) <= 0:
+        ingresses = (tree.base or tree).ingresses
+        if (count := min(wanted, len(ingresses)) - len(self._vantages)) <= 0:
             return
         tree.refresh()
-        others = [vantage for [(vantage, _)] in doors.values() if vantage not in self._vantages]
+        others = [vantage for [(vantage, _)] in ingresses.values() if vantage not in self._vantages]
         for vantage in tracer.random.sample(others, count):
             self._vantages.add(vantage)
             paths = _Paths(tracer, tree, vantage)
@@ -305,5 +305,7 @@ class Panel:
 def _last_network(tree: Tree) -> set[bytes]:
     """That of its last hop, unless the vantages' own routers are numbered from it too."""
     base = tree.base or tree
-    firsts = (arcs[0].links[0].far for door in base.doors if (arcs := base.next.get(door.node)))
+    firsts = (
+        arcs[0].links[0].far for ingress in base.ingresses if (arcs := base.next.get(ingress.node))
+    )
     return {network_of(tree.goal)} - {network_of(next(firsts, tree.goal))} if tree.goal else set()

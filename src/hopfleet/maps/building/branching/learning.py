@@ -13,9 +13,9 @@ from hopfleet.maps.arrays import Array
 from hopfleet.maps.building.branching.crowding import find_company
 from hopfleet.maps.building.branching.diamonds import Trees, find_diamonds
 from hopfleet.maps.building.branching.exits import find_exits, find_unused
-from hopfleet.maps.building.branching.faces import find_faces
 from hopfleet.maps.building.branching.mending import mend
 from hopfleet.maps.building.branching.nodes import find_nodes
+from hopfleet.maps.building.branching.reply_sources import find_reply_sources
 from hopfleet.maps.building.branching.steps import (
     find_steps,
     find_taken,
@@ -35,9 +35,9 @@ def _current(index: ix.Index) -> ix.Links:
     old = replies.address[replies.where(lambda some: some.key & 0xFF == Outcome.LATE)]
     old = np.bincount(old, minlength=count)
     is_gone = (old > 0) & (old == replies.counts(count))
-    is_twofold = np.isin(np.arange(count), index.stand_ins.shown)
+    is_recurring = np.isin(np.arange(count), index.stand_ins.shown)
     near, far = index.links.near, index.links.far
-    return index.links.take(~(is_gone[far] | is_twofold[near] | is_twofold[far]))
+    return index.links.take(~(is_gone[far] | is_recurring[near] | is_recurring[far]))
 
 
 def with_branches(index: ix.Index, identity: Array, pool: Executor) -> ix.Index:
@@ -47,8 +47,14 @@ def with_branches(index: ix.Index, identity: Array, pool: Executor) -> ix.Index:
     views = index.replies.views()
     node = find_nodes(index, identity, ends, views)
     arcs, bundles = find_arcs(_current(index), node)
-    faces, has_faces = find_faces(node, index.links, views)
-    index = replace(index, nodes=ix.Nodes(node, has_faces), arcs=arcs, bundles=bundles, faces=faces)
+    reply_sources, has_faces = find_reply_sources(node, index.links, views)
+    index = replace(
+        index,
+        nodes=ix.Nodes(node, has_faces),
+        arcs=arcs,
+        bundles=bundles,
+        faces=reply_sources,
+    )
     index = replace(index, entrances=find_entrances(index.links, len(node)))
     index = replace(index, shortcuts=find_shortcuts(index))
     taken = find_taken(index, pool)

@@ -27,10 +27,14 @@ from hopfleet.maps.arrays import (
 )
 
 MOST_COMPARED = 4  # of the others before the same address; the rest follow from those
-LEAST_OVERLAP = 3  # vantages that would have seen both of two addresses, were they not faces
-LEAST_VIEWERS = 4  # of two addresses together, for them to be faces, or all of a smaller fleet
+LEAST_OVERLAP = (
+    3  # vantages that would have seen both of two addresses, were they not reply sources
+)
+LEAST_VIEWERS = (
+    4  # of two addresses together, for them to be reply sources, or all of a smaller fleet
+)
 LEAST_REPLIES = 12  # to each viewer, of which a balancer would have drawn some from the other
-SURE_WAYS_OUT = 6  # in common, beyond which more make two faces no surer
+SURE_WAYS_OUT = 6  # in common, beyond which more make two reply sources no surer
 LEAST_ALIASES = 3  # before one set of links, for it to be all that their router has
 
 _ID_HABITS = Signals.COUNTER | Signals.RANDOM_IDS
@@ -61,7 +65,7 @@ def find_nodes(index: ix.Index, identity: Array, ends: Array, views: Array) -> A
     telling = ~np.isin(after, after[_are_wired_apart(*wiring, generous, a, b)])
     telling &= ~np.isin(after, _sole_ties(*wiring, len(identity)))
     after, a, b = after[telling], a[telling], b[telling]
-    is_ingress = varies(generous, views)[after]  # it is neither a loopback nor a face
+    is_ingress = varies(generous, views)[after]  # it is neither a loopback nor a reply source
     is_ingress &= ~_may_be_exchange(index, near, far)[after]
     router = _joined(kinds.router, a[is_ingress], b[is_ingress])
     generous = _joined(generous, np.arange(len(router)), identity)
@@ -69,7 +73,7 @@ def find_nodes(index: ix.Index, identity: Array, ends: Array, views: Array) -> A
     # Last hops stay apart. Two that one tree ends at may each serve prefixes of their own too.
     router = _joined(router, *alike)
 
-    a, b = _faces(index, router, identity, views)
+    a, b = _reply_sources(index, router, identity, views)
     router = _joined(router, a, b)
     has_faces = np.isin(router, router[a]) & ~varies(router, views)
     return _renamed(np.where(has_faces, router, parted(router)))
@@ -138,14 +142,16 @@ def _are_wired_apart(near: Array, far: Array, node: Array, a: Array, b: Array) -
     return np.bincount(owners[apart], minlength=len(a)) > 0
 
 
-def _faces(index: ix.Index, router: Array, identity: Array, views: Array) -> tuple[Array, Array]:
+def _reply_sources(
+    index: ix.Index, router: Array, identity: Array, views: Array
+) -> tuple[Array, Array]:
     """Pairs of addresses behind one router that lead on alike, and share no vantage."""
     sure = index.links.doubt == 0
     near, far, steady = index.links.near[sure], index.links.far[sure], ~varies(router, views)
     met = index.links.take(sure | (index.links.doubt == ix.PER_PACKET))
     way_in = distinct(ix.pair_key(met.far, router[met.near])[steady[met.far]])
     way_out = distinct(ix.pair_key(near, far)[steady[near]])
-    # They may lead to another router's faces, which the budget has mostly put together.
+    # They may lead to another router's reply sources, which the budget has mostly put together.
     before = distinct(ix.pair_key(identity[ix.low(way_out)], ix.high(way_out)))
     pairs = ix.pair_key(*_behind_one_router(before, way_in, identity))
 
@@ -182,10 +188,10 @@ def _faces(index: ix.Index, router: Array, identity: Array, views: Array) -> tup
 
 
 def _agreeing(router: Array, views: Array, a: Array, b: Array, ranks: Iterable[Array]) -> Array:
-    """The pairs that can be joined without any vantage having seen two faces of one router.
+    """The pairs that can be joined without any vantage having seen two reply sources of one router.
 
-    Each of `ranks` chooses some, the surest first, so that a false pair costs no router the faces
-    that are surer.
+    Each of `ranks` chooses some, the surest first, so that a false pair costs no router the
+    reply sources that are surer.
     """
     sound = np.zeros(len(a), bool)
     views = views[np.isin(router, router[np.append(a, b)])[ix.high(views)]]
@@ -202,7 +208,7 @@ def _in_one_tree(
     index: ix.Index, way_in: Array, is_end: Array, is_busy: Array, identity: Array
 ) -> Array:
     """The sorted keys of pairs that answered for one tree behind one router. They need share no
-    way out if one has none, or if both are busy: the next router may have faces too."""
+    way out if one has none, or if both are busy: the next router may have reply sources too."""
     address, before = ix.high(way_in), ix.low(way_in)
     wanted = before[(is_end | is_busy)[address]]
     way_in = way_in[(np.bincount(before)[before] > 1) & np.isin(before, wanted)]

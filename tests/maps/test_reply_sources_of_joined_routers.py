@@ -6,7 +6,7 @@ from tests.maps.test_branches import infer, measure, one_budget, one_router
 from tests.support.maps import Sketch, path_of
 
 # By vantage. Both routers follow 2, and each has two ways out.
-FACES = {(50, 51): [30, 30, 30, 31, 31, 32], (60, 61): [40, 40, 40, 41, 42, 42]}
+REPLY_SOURCES = {(50, 51): [30, 30, 30, 31, 31, 32], (60, 61): [40, 40, 40, 41, 42, 42]}
 
 
 @pytest.mark.parametrize(
@@ -17,26 +17,30 @@ FACES = {(50, 51): [30, 30, 30, 31, 31, 32], (60, 61): [40, 40, 40, 41, 42, 42]}
         [(30, 31, 41), (40, 42)],
         [(30, 41)],
     ],
-    ids=["right", "as one", "a stray face", "only a stray face"],
+    ids=["right", "as one", "a stray source", "only a stray source"],
 )
-def test_each_vantage_gets_its_own_faces(tmp_path, budgets):
+def test_each_vantage_gets_its_own_reply_sources(tmp_path, budgets):
     sketch = Sketch(4, vantages=6)
     one_budget(sketch, 50, 51, 60, 61)
     for addresses in budgets:
         one_budget(sketch, *addresses)
     for vantage in range(6):
         ways = [
-            [10 + vantage, 2, faces[vantage], far] for fars, faces in FACES.items() for far in fars
+            [10 + vantage, 2, reply_sources[vantage], far]
+            for fars, reply_sources in REPLY_SOURCES.items()
+            for far in fars
         ]
         measure(sketch, 0, *([*way, 7] for way in ways), vantage=vantage)
         infer(sketch, 1, [*ways[0], 7, 8], vantage)
     map_ = sketch.build(tmp_path)
     for vantage in range(6):
         listed = path_of(map_, vantage, 1).split()[2].split("|")
-        assert {*map(int, listed)} == {faces[vantage] for faces in FACES.values()}
+        assert {*map(int, listed)} == {
+            reply_sources[vantage] for reply_sources in REPLY_SOURCES.values()
+        }
 
 
-def test_faces_that_are_known_aliases_share_their_ways_out(tmp_path):
+def test_reply_sources_that_are_known_aliases_share_their_ways_out(tmp_path):
     """Nothing was seen to follow 31 that follows 30."""
     sketch = Sketch(4, vantages=6)
     one_router(sketch, 30, 31)
@@ -49,22 +53,24 @@ def test_faces_that_are_known_aliases_share_their_ways_out(tmp_path):
     assert path_of(sketch.build(tmp_path), 1, 1) == "11 2 31 5"
 
 
-def test_a_neighbour_with_two_of_its_ways_out_costs_a_router_no_faces(tmp_path):
-    """Only those that see 30 have seen 40, so it could be a face beside 31 or 32."""
-    sketch, faces = Sketch(4, vantages=6), [30, 30, 30, 31, 31, 32]
+def test_a_neighbour_with_two_of_its_ways_out_costs_a_router_no_reply_sources(tmp_path):
+    """Only those that see 30 have seen 40, so it could be a reply source beside 31 or 32."""
+    sketch, reply_sources = Sketch(4, vantages=6), [30, 30, 30, 31, 31, 32]
     one_budget(sketch, 30, 31, 32, 40)
     for far in 50, 60, 70, 80:  # loopbacks
         sketch.link([90, far])
     for vantage in range(3):
         measure(sketch, 2, *([10 + vantage, 2, 40, far] for far in (50, 60)), vantage=vantage)
-    for vantage, face in enumerate(faces):
-        ways = [[10 + vantage, 2, face, far, 7] for far in (50, 60, 70, 80)]
+    for vantage, reply_source in enumerate(reply_sources):
+        ways = [[10 + vantage, 2, reply_source, far, 7] for far in (50, 60, 70, 80)]
         measure(sketch, 0, *ways, vantage=vantage)
     map_ = sketch.build(tmp_path)
-    assert [path_of(map_, v, 0).split()[2] for v in range(6)] == [f"{face}!" for face in faces]
+    assert [path_of(map_, v, 0).split()[2] for v in range(6)] == [
+        f"{reply_source}!" for reply_source in reply_sources
+    ]
 
 
-def test_two_routers_in_a_row_have_faces_that_only_one_vantage_sees(tmp_path):
+def test_two_routers_in_a_row_have_reply_sources_that_only_one_vantage_sees(tmp_path):
     sketch = Sketch(4, vantages=6)
     for vantage in range(6):
         way = [100 + 10 * vantage, 20, *((30, 40) if vantage else (50, 60)), 70]

@@ -1,6 +1,6 @@
 """Routers that answer each vantage from another address, such as the one that leads back to it.
 
-The map works out who sees which *face*. This only makes sure that the vantages have looked.
+The map works out who sees which *reply source*. This only makes sure that the vantages have looked.
 """
 
 from contextlib import suppress
@@ -14,14 +14,14 @@ from hopfleet.planner.stepping import step_from
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Place, Tree
 
-# Vantages that meet any router, and one with faces however few prefixes lie behind it.
+# Vantages that meet any router, and one with reply sources however few prefixes lie behind it.
 FIRST_VIEWERS, FEWEST_VIEWERS = 12, 24
 WAVES = 2, 12, 36  # of flows, since a balancer may lead them past the router
 SAME_VIEWER = 6  # flows, which seldom all take one of two links
 _VIEWED, _PAIRED = 1 << 32, 1 << 33  # in the keys of searches
 
 
-async def ask_for_faces(tracer: Tracer, tree: Tree, prefixes: int) -> None:
+async def ask_for_reply_sources(tracer: Tracer, tree: Tree, prefixes: int) -> None:
     gather = tracer.tasks.gather
     await gather(
         _view(tracer, tree, link, FIRST_VIEWERS - met.bit_count())
@@ -34,15 +34,15 @@ async def ask_for_faces(tracer: Tracer, tree: Tree, prefixes: int) -> None:
     most = FEWEST_VIEWERS + 2 * prefixes
     await gather(_view(tracer, tree, link, most) for link, met, passing in ways if passing & ~met)
     await gather(
-        _pair(tracer, tree, link, face)
+        _pair(tracer, tree, link, reply_source)
         for link, _, passing in ways
-        for face in link.far.node.interfaces
-        if face.seen_by & passing and not _is_paired(link, face)
+        for reply_source in link.far.node.interfaces
+        if reply_source.seen_by & passing and not _is_paired(link, reply_source)
     )
 
 
 def _ways_in(tree: Tree) -> list[tuple[Link, int, int]]:
-    """Into each router that may have faces: a link, who has seen the router, and who comes by."""
+    """Into each router that may have several: a link, who has seen it, and who comes by."""
     tree.refresh()
     known: dict[Node, int] = {}
     return [
@@ -54,7 +54,7 @@ def _ways_in(tree: Tree) -> list[tuple[Link, int, int]]:
 
 
 def _viewers(node: Node) -> int:
-    """A bit for each vantage that has seen a face. 0, once any has seen two addresses."""
+    """A bit for each vantage that has seen a reply source. 0, once any has seen two addresses."""
     met = 0
     for interface in node.interfaces:
         if met & interface.seen_by:
@@ -64,11 +64,11 @@ def _viewers(node: Node) -> int:
 
 
 async def _view(tracer: Tracer, tree: Tree, link: Link, most: int) -> None:
-    """No link leads on from a last hop's faces. So in a small fleet only many flows from each
-    vantage tell them from the branches of a balancer."""
+    """No link leads on from a last hop's reply sources. So in a small fleet only many flows
+    from each vantage tell them from the branches of a balancer."""
     tree.refresh()
-    is_faceless = tracer.last_graph and tracer.last_graph.is_faceless(link.far)
-    if is_faceless and (
+    lacks_reply_source = tracer.last_graph and tracer.last_graph.lacks_reply_source(link.far)
+    if lacks_reply_source and (
         len(link.arc.interfaces) == 1 or not tracer.claim(link.far.node.key, _VIEWED)
     ):
         return
@@ -77,7 +77,9 @@ async def _view(tracer: Tracer, tree: Tree, link: Link, most: int) -> None:
     if not (met := _viewers(node)) or tracer.is_hot(link.far):
         return
     tracer.random.shuffle(places)
-    if is_faceless:  # a vantage that sees two addresses shows that they are still parallel links
+    if (
+        lacks_reply_source
+    ):  # a vantage that sees two addresses shows that they are still parallel links
         await _send(tracer, tree, link, places[:1] * SAME_VIEWER)
         if not (met := _viewers(link.far.node)):
             return
@@ -87,23 +89,27 @@ async def _view(tracer: Tracer, tree: Tree, link: Link, most: int) -> None:
     await _send(tracer, tree, link, chosen)
 
 
-def _is_paired(link: Link, face: Interface) -> bool:
+def _is_paired(link: Link, reply_source: Interface) -> bool:
     """What passes for parallel links may be as many routers that all lead to this one."""
     if link.near.node.is_tentative:
-        return all((face, link.between) in each.after for each in link.near.node.interfaces)
-    return face in link.arc.interfaces
+        return all((reply_source, link.between) in each.after for each in link.near.node.interfaces)
+    return reply_source in link.arc.interfaces
 
 
-async def _pair(tracer: Tracer, tree: Tree, link: Link, face: Interface) -> None:
-    """Each way in is a link to each face that its vantages see."""
+async def _pair(tracer: Tracer, tree: Tree, link: Link, reply_source: Interface) -> None:
+    """Each way in is a link to each reply source that its vantages see."""
     if not _viewers(link.far.node) or tracer.is_hot(link.near):
         return
     tree.refresh()
-    seeing = [place for place in tree.places(link.near.node) if face.seen_by >> place[0] & 1]
-    if seeing and (key := tracer.claim(link.near.node.own_key, key_of(face.address), _PAIRED)):
+    seeing = [
+        place for place in tree.places(link.near.node) if reply_source.seen_by >> place[0] & 1
+    ]
+    if seeing and (
+        key := tracer.claim(link.near.node.own_key, key_of(reply_source.address), _PAIRED)
+    ):
         near = link.near.node
         for flows in [stopping_point(len(near.interfaces))] if near.is_tentative else WAVES:
-            if not _is_paired(link, face):
+            if not _is_paired(link, reply_source):
                 await _send(tracer, tree, link, tracer.random.choices(seeing, k=flows))
         tracer.finish_searches([key])
 

@@ -15,7 +15,7 @@ from hopfleet.planner.probing import Flow, Prober, Row, Unsent
 from hopfleet.planner.proving import Proving, router_of
 
 
-class Twofold:
+class Recurring:
     def __init__(self, prober: Prober, proving: Proving, proofs: Group) -> None:
         self.addresses: set[Address] = set()
         self._prober, self._proving, self._proofs = prober, proving, proofs
@@ -48,7 +48,7 @@ class Twofold:
         return self._ends[key]
 
     async def _look(self, flow: Flow, hop: int, address: Address) -> None:
-        for at in range(hop + 1, hop + 1 + constants.TRIES):
+        for at in range(hop + 1, hop + 1 + constants.RECURRING_WITHIN):
             after = await self._prober.probe(flow, at, [(None, 0.9)], ("twofold", flow.prefix))
             if not (after and after.quoted_hop_limit and (router := router_of(after))):
                 return
@@ -68,11 +68,14 @@ class Twofold:
     async def _try(self, flow: Flow, address: Address, first: int, second: int) -> None:
         """A loop comes round for ever, and per-packet branches shift an address now and then."""
         try:
-            turns = second + constants.TRIES * (second - first)
+            turns = second + constants.LOOP_TURNS * (second - first)
             if turns > constants.LONGEST_PATH:
                 return
             for turn in range(constants.PROOF_TURNS // 2):
-                if turn < constants.FEW_TRIES and await self._answer(flow, turns, None) == address:
+                if (
+                    turn < constants.PROBE_TRIES
+                    and await self._answer(flow, turns, None) == address
+                ):
                     return
                 for hop in first, second:
                     if await self._answer(flow, hop, address) != address:
@@ -85,7 +88,7 @@ class Twofold:
 
     async def _answer(self, flow: Flow, hop: int, likely: Address | None) -> Address | None:
         footprint = [(likely, 0.9)] if likely else []
-        for _ in range(constants.FEW_TRIES if likely else 1):
+        for _ in range(constants.PROBE_TRIES if likely else 1):
             if not (result := await self._prober.probe(flow, hop, footprint, ("twofold", likely))):
                 raise Unsent
             if result.responder:

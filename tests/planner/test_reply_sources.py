@@ -24,12 +24,14 @@ def accuracy(*network, **options):
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_each_side_of_a_diamond_is_paired_with_each_face_after_it(tmp_path, seed):
+def test_each_side_of_a_diamond_is_paired_with_each_reply_source_after_it(tmp_path, seed):
     chains = [f"a b side{n} c" for n in range(3)]
     assert score(tmp_path, seed, chains, {"c": 4}, "c", vantages=30).links.recall.share == 1
 
 
-def test_each_vantage_is_given_its_own_face_of_a_last_hop_whatever_flows_are_drawn(tmp_path):
+def test_each_vantage_is_given_its_own_reply_source_of_a_last_hop_whatever_flows_are_drawn(
+    tmp_path,
+):
     for seed in range(32):
         share = accuracy(tmp_path / str(seed), seed, ["a b c d"], {"c": 20, "d": 20}, "b c")
         assert share == 1, f"seed {seed}"
@@ -52,7 +54,7 @@ def test_nothing_lies_beyond_it_and_the_fleet_is_small(tmp_path, seed, vantages,
     assert accuracy(tmp_path, seed, ["a b c"], {"c": prefixes}, "c", vantages) == 1
 
 
-def test_a_face_from_which_no_link_was_proved_is_no_branch(tmp_path):
+def test_a_reply_source_from_which_no_link_was_proved_is_no_branch(tmp_path):
     """Router 3 is the last hop of prefix 0. Vantage 3 has not gone on from it toward prefix 1."""
     sketch = Sketch(vantages=4)
     for vantage in range(4):
@@ -66,11 +68,11 @@ def test_a_face_from_which_no_link_was_proved_is_no_branch(tmp_path):
     assert [path_of(map_, v, 0).split()[-1] for v in range(4)] == ["30!", "31!", "32!", "33!"]
 
 
-def test_the_faces_of_one_side_of_a_wide_diamond_are_no_branches(tmp_path):
+def test_the_reply_sources_of_one_side_of_a_wide_diamond_are_no_branches(tmp_path):
     sketch, others = Sketch(vantages=4), range(31, 39)
     sketch.add("identities", 39, 30)
-    for vantage, face in enumerate([30, 30, 39, 39]):
-        ways = ([10 + vantage, 2, side, 4] for side in (face, *others))
+    for vantage, reply_source in enumerate([30, 30, 39, 39]):
+        ways = ([10 + vantage, 2, side, 4] for side in (reply_source, *others))
         measure(sketch, 0, *ways, vantage=vantage)
     hop = path_of(sketch.build(tmp_path), 0, 0).split()[2]
     assert {*map(int, hop.strip("!").split("|"))} == {30, *others}
