@@ -5,5 +5,5 @@ def pytest_collection_modifyitems(config, items):
     total, start = len(items), 0
     items[:] = [item for item in items if not item.get_closest_marker("longest")]
     for left in range(workers, workers - len(longest), -1):
-        items.insert(start, longest.pop())
+        items.insert(start, longest.pop(0))
         start += (total - start) // left if left > 1 else 0

@@ -1,19 +1,16 @@
 """Fleets that an earlier release left stuck go on. See tests/data/README.md."""
 
-import tarfile
-from pathlib import Path
+import shutil
 
 import pytest
 
 from tests.support.deployment import Deployment
-
-STATES = Path(__file__).parents[1] / "data" / "wedged-states.tar.xz"
+from tests.support.released import DATA
 
 
 @pytest.mark.parametrize(("name", "latest"), [("unbuildable", 2), ("absent", 1)])
 def test_the_next_round_starts_after_the_upgrade(site, name, latest):
-    with tarfile.open(STATES) as archive:
-        archive.extractall(site.directory, filter="data")
+    shutil.unpack_archive(DATA / "wedged-states.tar.xz", site.directory)
     (site.directory / name).rename(site.directory / "data")
     fleet = Deployment(site, "a", "embedded", every_hours=0)
     fleet.until(lambda status: (status.version, status.round) == (latest, None))

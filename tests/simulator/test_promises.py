@@ -4,7 +4,10 @@ import json
 import subprocess
 import sys
 
+import pytest
 
+
+@pytest.mark.longest
 def test_rounds_under_faults_keep_every_promise(pytestconfig):
     command = [sys.executable, "-m", "bench.simulated_faults", "--seeds=12", "--jobs=2"]
     done = subprocess.run(command, cwd=pytestconfig.rootpath, capture_output=True, text=True)

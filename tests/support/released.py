@@ -1,10 +1,11 @@
 """Files that earlier releases wrote. See tests/data/README.md."""
 
-import tarfile
+import shutil
 from pathlib import Path
+
+DATA = Path(__file__).parents[1] / "data"
 
 
 def unpack(directory, release="first"):
-    with tarfile.open(Path(__file__).parents[1] / "data" / f"{release}-release.tar.xz") as archive:
-        archive.extractall(directory, filter="data")
+    shutil.unpack_archive(DATA / f"{release}-release.tar.xz", directory)
     return directory
