@@ -10,7 +10,7 @@ from random import Random
 from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.job import Job
 from hopfleet.core.probes import Outcome, Result
-from hopfleet.core.tasks import Future, Tasks, Turnstile
+from hopfleet.core.tasks import Future, Task, Tasks, Turnstile
 from hopfleet.planner import constants
 from hopfleet.planner.allowance import LEAST_LOAD_S
 from hopfleet.planner.census.pool import Pool
@@ -48,6 +48,8 @@ class Context:
     ways_back: dict[tuple[Address, Address], WayBack] = field(default_factory=dict)  # if sure
     # By a loop's last two addresses: the routers before the first, on ways to the second.
     before_loops: dict[tuple[object, ...], set[Address | None]] = field(default_factory=dict)
+    # By vantage, a router's address, hop and wave: who has answered on the way to that address.
+    passed: dict[Hashable, Task[list[Address | None]]] = field(default_factory=dict)
     # By a way into a loop: how it reads if no other flow has told more, and None if one has.
     unread_loops: dict[Hashable, Future[WayBack | None]] = field(default_factory=dict)
     # By an address in a loop that no flow entered sooner: all that they met, by hops from the turn.

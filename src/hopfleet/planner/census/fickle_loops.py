@@ -81,7 +81,7 @@ async def _choose(
             verdict = await way_back(context, trace, turn)
             if verdict is WayBack.NO or before in passed:
                 continue
-            passed |= await passed_toward(context, trace, order.second, hops)  # it may be rare
+            passed |= await passed_toward(context, trace, order.second, hops, 2)  # it may be rare
             if before in passed:
                 continue
             if verdict is WayBack.YES:

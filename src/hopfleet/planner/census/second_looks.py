@@ -36,6 +36,7 @@ class SecondLooks:
         self._views, self._work, self._block = views, work, block
         self.young: dict[int, Repeat] = {}  # ends that have not yet lasted
         self._former: defaultdict[int, list[Repeat]] = defaultdict(list)  # given up while young
+        self._lasted: dict[int, Repeat] = {}
         self._falls: Counter[int] = Counter()
         self._spared: defaultdict[Address, list[int]] = defaultdict(list)  # by last hop
         self._unsteady: set[Address] = set()  # last hops whose sample has failed
@@ -64,6 +65,8 @@ class SecondLooks:
             if old.ending is repeat.ending and repeat.since is not None:
                 has_lasted = old.since is None or outages.has_lasted(old.since, trace.since)
                 repeat.since = None if has_lasted else old.since
+        if prefix in self._lasted and self._are_alike(self._lasted[prefix], repeat):
+            repeat.since = None
         if repeat.since is not None:
             if self._falls[prefix] > constants.STRIKES:
                 return False
@@ -101,7 +104,7 @@ class SecondLooks:
         if view and change and not view.is_random:
             self._outdate(prefix, repeat, change)
         if self.young.get(prefix) is repeat:
-            del self.young[prefix]
+            self._lasted[prefix] = self.young.pop(prefix)
             repeat.since = None
             self._prober.note("repeats", prefix, *repeat.row())
 

@@ -53,20 +53,29 @@ async def is_second_turn(context: Context, loop: Trace, turn: range) -> bool | N
 
 
 async def passed_toward(
-    context: Context, loop: Trace, address: Address | None, hops: list[int]
+    context: Context, loop: Trace, address: Address | None, hops: list[int], waves: int = 1
 ) -> set[Address | None]:
     """Routers that lie before an address, and so do not have it. Behind a per-packet balancer, a
-    few ways may all miss one and then seem to end alike."""
+    few ways may all miss one and then seem to end alike. These probes go to no prefix, so all
+    that loop there share them."""
     if not (address and loop.names_router(address)):
         return set()
-    way, passed = _way(loop, address, 0, None), set()
+    way, tasks, vantage = _way(loop, address, 0, None), context.prober.tasks, loop.flow.vantage
 
-    async def ask(hop: int) -> None:
+    async def ask(hop: int, wave: int) -> list[Address | None]:
         with suppress(Unsent):
-            passed.add(await _ask(context, way, hop))
+            tries = range(constants.MOST_TRIES)
+            return await together(tasks, (_ask(context, way, hop) for _ in tries))
+        del context.passed[vantage, address, hop, wave]
+        return []
 
-    await context.prober.tasks.gather(ask(hop) for hop in hops * constants.MOST_TRIES if hop > 0)
-    return passed - {None}
+    async def share(hop: int, wave: int) -> list[Address | None]:
+        if (key := (vantage, address, hop, wave)) not in context.passed:
+            context.passed[key] = tasks.spawn(ask(hop, wave))
+        return await context.passed[key]
+
+    met = await tasks.gather(share(hop, wave) for wave in range(waves) for hop in hops if hop > 0)
+    return {router for each in met for router in each if router}
 
 
 class _Ways:

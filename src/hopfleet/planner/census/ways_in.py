@@ -51,7 +51,9 @@ class WaysIn:
         if not any(each and trace.names_router(each) for each in met):
             return await self._search(loop, others)
         search: Future[WayBack | None] = Future()
-        first = context.unread_loops.setdefault((loop.view.vantage, trace.turn, *met), search)
+        # Behind a per-packet balancer, one way in shows at other hops for each prefix.
+        way = frozenset(met) if trace.is_fickle else (loop.view.vantage, trace.turn, *met)
+        first = context.unread_loops.setdefault(way, search)
         if first is not search and (verdict := await first):
             _doubt(loop, verdict)
             return loop
