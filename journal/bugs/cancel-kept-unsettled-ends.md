@@ -27,7 +27,7 @@ Refusals stay `traced`: the next round needs to know them, to spare last hops wi
 
 `tests/planner/test_unsettled_ends.py`, with an expected failure for that.
 
-Seed 5 of `test_per_packet_branches_of_unequal_length_end_no_path_early` had passed on a round that its helper cut off after 1,800 s, unnoticed. It takes 3,228 s, with or without this fix.
+Seed 5 of `test_per_packet_branches_of_unequal_length_end_no_path_early` had passed on a round that its harness cut off after 1,800 s, unnoticed. It takes 3,228 s, with or without this fix.
 That test now lets each round end, and asserts that it did.
 
 ## Cost

@@ -150,6 +150,7 @@ SCHEMAS: dict[str, pa.Schema] = {
     # Confirmed adjacencies. `per_packet` marks those where one flow took several paths.
     "links": _schema(near=ADDRESS, far=ADDRESS, gap=_U8, per_packet=pa.bool_()),
     # `far` answered at `hop`. `near` is null at the vantage. The first row of a key stands.
+    # With `crossings`, the first release's form of `heads` and `joins`, which is still read.
     "approaches": _schema(vantage=_U16, hop=_U8, far=ADDRESS, near=ADDRESS, gap=_U8),
     # `far` is null where the path ends. The first row of a (tree, near) stands. A row without
     # `near` takes back the tree's earlier ones.
@@ -177,12 +178,8 @@ SCHEMAS: dict[str, pa.Schema] = {
     # Two branches of a balancer: one vantage saw both at one hop toward one prefix. When
     # `terminal`, both were that prefix's last hop, and may come from different vantages.
     "siblings": _schema(a=ADDRESS, b=ADDRESS, terminal=pa.bool_()),
-    # Whether the path that `tree` gave a pair of the sample held up when it was measured.
-    "checks": _schema(vantage=_U16, prefix=_U32, tree=_U32, right=pa.bool_()),
     # Pairs that have been traced in full, for the watch list or else for the sample.
     "full_traces": _schema(vantage=_U16, prefix=_U32, watched=pa.bool_()),
-    # Where a tree gives `address`, this vantage is answered from `face`, by the same router.
-    "faces": _schema(vantage=_U16, address=ADDRESS, face=ADDRESS),
     # A flow that crossed a link, for the next round to send again. `far` answered at `hop`.
     "passages": _schema(
         near=ADDRESS,
@@ -221,7 +218,7 @@ SCHEMAS: dict[str, pa.Schema] = {
 }
 
 # What a round that is traced again has to prove again. Ends and trees are replaced as it goes.
-VERDICTS = "links", "siblings", "aliases", "faces", "searched", "claimed", "crossed"
+VERDICTS = "links", "siblings", "aliases", "searched", "claimed", "crossed"
 
 
 def without_inherited_verdicts(batch: Findings) -> Findings:

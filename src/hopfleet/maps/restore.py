@@ -60,8 +60,6 @@ def _columns(index: ix.Index, name: str) -> list[Array]:
         case "siblings":
             once = index.siblings.a < index.siblings.b
             return [column[once] for column in vars(index.siblings).values()]
-        case "faces":
-            return [ix.high(index.faces.key), ix.low(index.faces.key), index.faces.face]
         case "aliases":
             return list(vars(index.aliases).values())
     raise KeyError(name)
