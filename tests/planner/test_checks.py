@@ -52,12 +52,12 @@ def test_a_step_that_is_not_worth_it_is_left_alone(other, vantages, heat):
 
 
 def test_a_tail_does_not_leave_its_base_on_a_forecast():
-    prober, tracer, base = bench(lambda _: "v a b ingress y", "z")
+    prober, tracer, base = bench(lambda _: "v a b gate y", "z")
     graph, start = tracer.graph, tracer.graph.vantages[0]
     base.ingresses[start] = [(0, 0)]
-    for link in links(graph, "v a b ingress z", start):
+    for link in links(graph, "v a b gate z", start):
         base.add(link, Evidence.MEASURED)
-    [shortcut, last] = links(graph, "an ingress y")
+    [shortcut, last] = links(graph, "an gate y")
     base.outside.add(shortcut.near.node)
     tail = Tree(graph, base.destination, 1, last.far, base)
     tail.add(shortcut, Evidence.BRIDGED)

@@ -8,7 +8,7 @@ from hopfleet.planner.tree import Evidence
 from tests.planner.test_forecast import Experience, routers
 
 # The routers "v" and "w" choose a provider each, and always the same one.
-BY_P, BY_Q = ("v a p1 p2 ingress $", "w p3 p2"), ("v a q1 q2 ingress $", "w q3 q2")
+BY_P, BY_Q = ("v a p1 p2 gate $", "w p3 p2"), ("v a q1 q2 gate $", "w q3 q2")
 
 
 def experience(history):
@@ -19,7 +19,7 @@ def experience(history):
 
 
 def advice(known, precedents, way):
-    tree = known.tree(way, "p2 ingress $", "q2 ingress", doubt=0.1)
+    tree = known.tree(way, "p2 gate $", "q2 gate", doubt=0.1)
     precedents.match(tree)
     return known.look_ahead(tree)
 
