@@ -57,7 +57,7 @@ def test_a_tail_does_not_leave_its_base_on_a_forecast():
     base.ingresses[start] = [(0, 0)]
     for link in links(graph, "v a b gate z", start):
         base.add(link, Evidence.MEASURED)
-    [shortcut, last] = links(graph, "an gate y")
+    [shortcut, last] = links(graph, "a gate y")
     base.outside.add(shortcut.near.node)
     tail = Tree(graph, base.destination, 1, last.far, base)
     tail.add(shortcut, Evidence.BRIDGED)
