@@ -22,7 +22,7 @@ from hopfleet.lab.emulator import SIZES
 from hopfleet.lab.emulator.profiles import Profile
 from hopfleet.lab.simulator import simulate
 from hopfleet.planner.probing import Flow, Flows, Progress
-from hopfleet.planner.proving import Proving
+from hopfleet.planner.tracing.proving import Proving
 from hopfleet.shard.keeper import Keeper
 from hopfleet.shard.shard import Shard
 from hopfleet.topology import rules

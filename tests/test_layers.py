@@ -30,6 +30,8 @@ LAYERS = [
     {"core", "__init__"},
 ]
 DEPTH = {package: depth for depth, layer in enumerate(LAYERS) for package in layer}
+# The same within the planner. Its other modules lie below all of these.
+PLANNER = "survey mapping changes steps membership tracing forecasting model census"
 SANS_IO = {"shard", "monitor", "topology", "planner", "budget", "aliases"}
 IO_MODULES = {"asyncio", "datetime", "select", "socket", "subprocess", "threading", "time"}
 
@@ -65,6 +67,19 @@ def test_imports_run_downward():
         for module in MODULES
         for package in own_packages(module)
         if DEPTH[package] < DEPTH[package_of(module)]
+    ]
+    assert not upward
+
+
+def test_the_planners_imports_run_downward():
+    heights = {part: height for height, part in enumerate(reversed(PLANNER.split()), 1)}
+    upward = [
+        f"{module} imports {name[2]}"
+        for module in MODULES
+        if package_of(module) == "planner"
+        for name in imports(module)
+        if name[:2] == ["hopfleet", "planner"]
+        and heights.get(name[2], 0) > heights.get(module.parts[1].removesuffix(".py"), 0)
     ]
     assert not upward
 

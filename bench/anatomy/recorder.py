@@ -13,7 +13,7 @@ from hopfleet.agent.prober import Prober
 from hopfleet.core import tasks
 from hopfleet.lab.emulator import routers as emulated
 from hopfleet.lab.simulator.coordinators import Fleet
-from hopfleet.planner.origin import Origin
+from hopfleet.planner.mapping.origin import Origin
 from hopfleet.shard import dispatcher
 from hopfleet.shard.dispatcher import Dispatcher
 

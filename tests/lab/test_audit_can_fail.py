@@ -6,8 +6,8 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from hopfleet.budget.calendar import Calendar
-from hopfleet.planner.proving import Proving
-from hopfleet.planner.rechecks import Rechecks
+from hopfleet.planner.changes.rechecks import Rechecks
+from hopfleet.planner.tracing.proving import Proving
 from hopfleet.shard.misses import Misses
 from tests.support.lab import tiny
 from tests.support.scripted import Round

@@ -6,10 +6,10 @@ from hopfleet.core.findings import Ending
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Future
 from hopfleet.planner import constants
-from hopfleet.planner.reading import Reading
-from hopfleet.planner.spanning import Spanning
-from hopfleet.planner.tracer import Stage, Tracer
-from hopfleet.planner.tree import Destination, Tree
+from hopfleet.planner.model.tree import Destination, Tree
+from hopfleet.planner.steps.spanning import Spanning
+from hopfleet.planner.tracing.reading import Reading
+from hopfleet.planner.tracing.tracer import Stage, Tracer
 from tests.support.instant import InstantProber, address
 from tests.support.lab import tiny
 

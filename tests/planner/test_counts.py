@@ -1,7 +1,7 @@
 """Shards count each other's flows."""
 
-from hopfleet.planner.counts import Counts
-from hopfleet.planner.graph import Graph
+from hopfleet.planner.model.counts import Counts
+from hopfleet.planner.model.graph import Graph
 from tests.support.instant import InstantProber, address
 
 

@@ -4,9 +4,9 @@ import pytest
 
 from hopfleet.core.addresses import parse
 from hopfleet.core.bookings import NAMELESS
-from hopfleet.planner.graph import THE_TARGET
-from hopfleet.planner.search import Search
-from hopfleet.planner.tree import Evidence
+from hopfleet.planner.model.graph import THE_TARGET
+from hopfleet.planner.model.tree import Evidence
+from hopfleet.planner.steps.search import Search
 from tests.planner.test_checks import links
 from tests.planner.test_rare_ways import planted
 from tests.support.instant import address

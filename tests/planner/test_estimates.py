@@ -10,7 +10,7 @@ from hopfleet.lab.simulator import simulate
 from hopfleet.maps.paths import routes
 from hopfleet.maps.reader import Map
 from hopfleet.planner import constants
-from hopfleet.planner.sample import sample_of
+from hopfleet.planner.steps.sample import sample_of
 from hopfleet.shard.notebook import Notebook
 from tests.support.lab import tiny
 

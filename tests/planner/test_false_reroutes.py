@@ -4,7 +4,7 @@ import itertools
 
 import pytest
 
-from hopfleet.planner.departures import Departures
+from hopfleet.planner.changes.departures import Departures
 from hopfleet.planner.repeats import sent_in
 from hopfleet.shard.hop_rows import HopRows
 from tests.planner.test_chains import bench

@@ -2,8 +2,8 @@
 
 import pytest
 
-from hopfleet.planner.forecast import Forecast, Step
-from hopfleet.planner.stretches import Stretches
+from hopfleet.planner.forecasting.forecast import Forecast, Step
+from hopfleet.planner.forecasting.stretches import Stretches
 from tests.support.graphs import NamedGraph, address, name_of
 
 

@@ -4,7 +4,7 @@ from random import Random
 
 import pytest
 
-from hopfleet.planner.tree import Evidence
+from hopfleet.planner.model.tree import Evidence
 from tests.support.graphs import NamedGraph
 
 

@@ -12,7 +12,8 @@ from hopfleet.lab.emulator.tables import Hashed, Source
 from hopfleet.lab.simulator import simulate
 from hopfleet.maps.paths import routes
 from hopfleet.maps.reader import Map
-from hopfleet.planner import constants, effort
+from hopfleet.planner import constants
+from hopfleet.planner.steps import effort
 from tests.support.lab import tiny
 from tests.support.released import unpack
 from tests.support.scripted import Round

@@ -9,13 +9,13 @@ import pytest
 from hopfleet.core.findings import Ending
 from hopfleet.core.probes import Outcome
 from hopfleet.planner.census import End
-from hopfleet.planner.grafting import Border
 from hopfleet.planner.membership import Comparison, Part, Table
 from hopfleet.planner.membership.contrast import MISSED, flows_to_meet
-from hopfleet.planner.search import Search
-from hopfleet.planner.spanning import Spanning
-from hopfleet.planner.tracer import Tracer
-from hopfleet.planner.tree import Destination, Evidence, Tree
+from hopfleet.planner.model.tree import Destination, Evidence, Tree
+from hopfleet.planner.steps.grafting import Border
+from hopfleet.planner.steps.search import Search
+from hopfleet.planner.steps.spanning import Spanning
+from hopfleet.planner.tracing.tracer import Tracer
 from tests.planner.test_rare_ways import draw, planted
 from tests.support.instant import InstantProber, address
 from tests.support.maps import Sketch

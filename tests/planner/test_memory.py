@@ -6,7 +6,7 @@ import pytest
 
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.planner.census.block import Block
-from hopfleet.planner.tree import Tree
+from hopfleet.planner.model.tree import Tree
 from tests.planner.test_path_ends import play
 from tests.support.lab import tiny
 from tests.support.scripted import Round

@@ -3,8 +3,8 @@
 import pytest
 
 from hopfleet.planner import constants
-from hopfleet.planner.precedents import Precedents
-from hopfleet.planner.tree import Evidence
+from hopfleet.planner.forecasting.precedents import Precedents
+from hopfleet.planner.model.tree import Evidence
 from tests.planner.test_forecast import Experience, routers
 
 # The routers "v" and "w" choose a provider each, and always the same one.

@@ -8,7 +8,7 @@ import pytest
 from hopfleet.core.addresses import parse
 from hopfleet.core.probes import Method, Outcome
 from hopfleet.planner.probing import Flow
-from hopfleet.planner.proving import Proving
+from hopfleet.planner.tracing.proving import Proving
 from tests.support.instant import InstantProber, address
 
 TARGET = parse("2001:db8:f::1")

@@ -13,7 +13,7 @@ from hopfleet.lab.simulator.faults import Incident, Mishap
 from hopfleet.maps.manifest import read_manifest
 from hopfleet.maps.reader import Map
 from hopfleet.planner import constants
-from hopfleet.planner.rerouting import Rerouting
+from hopfleet.planner.changes.rerouting import Rerouting
 from hopfleet.shard.notebook import gather, to_findings
 from hopfleet.shard.shard import Shard
 from tests.support.scripted import Round

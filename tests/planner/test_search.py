@@ -4,11 +4,12 @@ from math import comb
 
 import pytest
 
-from hopfleet.planner import constants, effort
-from hopfleet.planner.effort import Aim, flows_due, stopping_point
-from hopfleet.planner.graph import Graph
-from hopfleet.planner.search import Search
-from hopfleet.planner.tree import Destination, Evidence, Tree
+from hopfleet.planner import constants
+from hopfleet.planner.model.graph import Graph
+from hopfleet.planner.model.tree import Destination, Evidence, Tree
+from hopfleet.planner.steps import effort
+from hopfleet.planner.steps.effort import Aim, flows_due, stopping_point
+from hopfleet.planner.steps.search import Search
 from hopfleet.topology.rules import flows_needed
 from tests.planner.test_checks import links
 from tests.planner.test_rare_ways import draw, planted

@@ -2,8 +2,8 @@
 
 import pytest
 
-from hopfleet.planner.tree import Evidence
-from hopfleet.planner.walk import Walk
+from hopfleet.planner.model.tree import Evidence
+from hopfleet.planner.tracing.walk import Walk
 from tests.planner.test_chains import VANTAGES, bench
 from tests.planner.test_checks import links
 

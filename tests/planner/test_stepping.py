@@ -7,9 +7,9 @@ import pytest
 
 from hopfleet.core.job import Budget, Router
 from hopfleet.core.probes import Outcome
-from hopfleet.planner.stepping import step_from
-from hopfleet.planner.tracer import Tracer
-from hopfleet.planner.tree import Destination, Evidence, Tree
+from hopfleet.planner.model.tree import Destination, Evidence, Tree
+from hopfleet.planner.tracing.stepping import step_from
+from hopfleet.planner.tracing.tracer import Tracer
 from tests.support.graphs import address
 from tests.support.instant import InstantProber
 from tests.support.lab import tiny

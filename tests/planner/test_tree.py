@@ -2,8 +2,8 @@
 
 from random import Random
 
-from hopfleet.planner.graph import Graph
-from hopfleet.planner.tree import Destination, Evidence, Tree
+from hopfleet.planner.model.graph import Graph
+from hopfleet.planner.model.tree import Destination, Evidence, Tree
 from tests.support.graphs import NamedGraph
 from tests.support.instant import address
 

@@ -8,7 +8,7 @@ from hopfleet.lab.emulator.tables import Fate
 from hopfleet.maps.arrays import NONE
 from hopfleet.maps.reader import Map
 from hopfleet.planner.census import Census
-from hopfleet.planner.spanning import Spanning
+from hopfleet.planner.steps.spanning import Spanning
 from tests.planner.test_passing_ends import as_one_origin
 from tests.support.scripted import Round
 

@@ -4,8 +4,8 @@ from itertools import pairwise
 
 from hopfleet.core.addresses import parse
 from hopfleet.core.job import Budget, Router
-from hopfleet.planner.graph import Graph
-from hopfleet.planner.tree import Destination, Evidence, Tree
+from hopfleet.planner.model.graph import Graph
+from hopfleet.planner.model.tree import Destination, Evidence, Tree
 
 
 def address(name):

@@ -195,7 +195,7 @@ SCHEMAS: dict[str, pa.Schema] = {
     "searched": _schema(keys=pa.list_(pa.int64())),
     # And those that a shard has begun.
     "claimed": _schema(shard=_U16, keys=pa.list_(pa.int64())),
-    # A `planner.backlog.Offer`. The last row of a shard stands.
+    # A `planner.mapping.backlog.Offer`. The last row of a shard stands.
     "backlogs": _schema(
         shard=_U16,
         spare=_U32,

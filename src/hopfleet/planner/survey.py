@@ -14,17 +14,17 @@ from hopfleet.core.findings import SCHEMAS, Findings
 from hopfleet.core.job import Job
 from hopfleet.maps.hops import Outdated
 from hopfleet.planner import constants
-from hopfleet.planner.backlog import Backlog
 from hopfleet.planner.blocks import blocks_of
 from hopfleet.planner.census import Census
-from hopfleet.planner.ledger import Ledger
-from hopfleet.planner.mapper import Mapper
+from hopfleet.planner.changes.ledger import Ledger
+from hopfleet.planner.changes.rechecks import Rechecks
+from hopfleet.planner.mapping.backlog import Backlog
+from hopfleet.planner.mapping.mapper import Mapper
+from hopfleet.planner.mapping.repairs import Repairs
 from hopfleet.planner.probing import Prober, Progress, Row
-from hopfleet.planner.rechecks import Rechecks
-from hopfleet.planner.repairs import Repairs
 from hopfleet.planner.repeats import originals
-from hopfleet.planner.sample import Sample, sample_of
-from hopfleet.planner.tracer import Tracer
+from hopfleet.planner.steps.sample import Sample, sample_of
+from hopfleet.planner.tracing.tracer import Tracer
 
 # The findings that other shards, and a successor, follow.
 SHARED = ("stand_ins", "links", "aliases", "crossed", "claimed", "searched", "backlogs")

@@ -22,9 +22,9 @@ from hopfleet.planner.census import End
 from hopfleet.planner.membership.contrast import Contrast, Test
 from hopfleet.planner.membership.places import Answer, Panel, Part, Place
 from hopfleet.planner.membership.table import Table
+from hopfleet.planner.model.tree import Tree
 from hopfleet.planner.probing import Flow, Unsent
-from hopfleet.planner.tracer import Tracer
-from hopfleet.planner.tree import Tree
+from hopfleet.planner.tracing.tracer import Tracer
 
 SUSPECTS_AT_ONCE = 4  # and more in a large block; the first stranger accounts for most others
 FIRST_SIFTED = 256  # prefixes, by which a difference has shown how common it is

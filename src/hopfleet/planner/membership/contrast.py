@@ -14,13 +14,13 @@ from dataclasses import dataclass, replace
 from hopfleet.core.tasks import Group, Task
 from hopfleet.planner import constants
 from hopfleet.planner.allowance import PREFIX_PROBES, can_give
-from hopfleet.planner.graph import Interface
-from hopfleet.planner.leads import note_reply
 from hopfleet.planner.membership.places import STEP, Answer, Panel, Place
+from hopfleet.planner.model.graph import Interface
+from hopfleet.planner.model.tree import Tree
 from hopfleet.planner.probing import Flow, Unsent
-from hopfleet.planner.tracer import Stage, Tracer
-from hopfleet.planner.tree import Tree
-from hopfleet.planner.walk import Walk
+from hopfleet.planner.tracing.leads import note_reply
+from hopfleet.planner.tracing.tracer import Stage, Tracer
+from hopfleet.planner.tracing.walk import Walk
 
 FIRST_FLOWS = 1, 2, 4  # in turn, which explain most unusual answers
 WIDE = 2  # new answers among those, which show a balancer that is not yet known

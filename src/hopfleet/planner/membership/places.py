@@ -11,10 +11,10 @@ import numpy as np
 from hopfleet.core.addresses import Address
 from hopfleet.maps.arrays import Array
 from hopfleet.planner import constants
-from hopfleet.planner.graph import Arc, Interface, Node
+from hopfleet.planner.model.graph import Arc, Interface, Node
+from hopfleet.planner.model.tree import Tree, network_of
 from hopfleet.planner.probing import Footprint
-from hopfleet.planner.tracer import Tracer
-from hopfleet.planner.tree import Tree, network_of
+from hopfleet.planner.tracing.tracer import Tracer
 
 STEP = "member"
 

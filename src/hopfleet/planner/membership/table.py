@@ -11,9 +11,9 @@ from hopfleet.core.tasks import Future
 from hopfleet.maps.arrays import NONE, Array
 from hopfleet.planner import constants
 from hopfleet.planner.membership.places import STEP, Place
+from hopfleet.planner.model.tree import Tree
 from hopfleet.planner.probing import Flow, Footprint
-from hopfleet.planner.tracer import Stage, Tracer
-from hopfleet.planner.tree import Tree
+from hopfleet.planner.tracing.tracer import Stage, Tracer
 from hopfleet.planner.waves import Waves
 from hopfleet.topology.rules import is_hop
 

@@ -1,0 +1,1 @@
+"""Which conclusions a route change or an outage in mid-round has outdated."""

@@ -1,0 +1,233 @@
+"""Paths from vantages that were away while a tree was traced, by this shard or a predecessor."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+from contextlib import suppress
+from dataclasses import dataclass, field
+from functools import partial
+from itertools import chain, product
+from typing import NamedTuple
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from hopfleet.core.addresses import Address, is_identity
+from hopfleet.core.findings import Ending, Findings
+from hopfleet.maps.arrays import last_rows, to_numpy
+from hopfleet.maps.index import pair_key
+from hopfleet.planner import constants
+from hopfleet.planner.census import End
+from hopfleet.planner.mapping.route import Route
+from hopfleet.planner.membership import Table
+from hopfleet.planner.model.tree import Destination, Tree
+from hopfleet.planner.probing import Unsent
+from hopfleet.planner.steps.spanning import Spanning
+from hopfleet.planner.steps.spines import Spines
+from hopfleet.planner.tracing.tracer import Tracer
+
+# Vantages. In a larger fleet a prefix is seldom compared with its tree from any given one.
+COMPARING_FLEET = 25
+
+
+class _Lead(NamedTuple):
+    """What a tree is traced toward."""
+
+    prefix: int
+    last_hop: Address | None
+    ending: Ending
+
+
+@dataclass(slots=True, eq=False)
+class _Lack:
+    """All that is kept of a routing class, since every one may lack a vantage."""
+
+    vantages: set[int]
+    leads: list[_Lead]  # the base first
+    members: dict[_Lead, int] = field(default_factory=dict)  # the other prefixes, with their trees
+    tries: Counter[int] = field(default_factory=Counter)  # by vantage
+
+    @property
+    def prefixes(self) -> list[int]:
+        return [lead.prefix for lead in (*self.leads, *self.members)]
+
+
+class Absentees:
+    def __init__(self, tracer: Tracer, spanning: Spanning, spines: Spines, saved: Findings) -> None:
+        self._tracer, self._spanning, self._spines = tracer, spanning, spines
+        self._lacks: list[_Lack] = []
+        self._classes: dict[int, _Lack] = {}  # by prefix
+        self._table = Table(tracer)
+        self._compares = len(tracer.graph.vantages) <= COMPARING_FLEET
+        for lack in _inherited(saved, len(tracer.graph.vantages), with_members=self._compares):
+            self._add(lack)
+        rows = saved["forgone"].to_pylist()
+        made_up = {(row["prefix"], row["vantage"]): row["made_up"] for row in rows}
+        tracer.prober.forgone.update(pair for pair in made_up if not made_up[pair])
+
+    def note(self, route: Route) -> None:
+        starts = self._tracer.graph.vantages
+        absent = {n for n, start in enumerate(starts) if start not in route.tree.ingresses}
+        absent = {n for n in absent if (route.tree.prefix, n) not in self._spanning.blind}
+        leads = [_Lead(t.prefix, t.goal.address if t.goal else None, t.ending) for t in route.trees]
+        trees = {lead.prefix for lead in leads} if self._compares else ()
+        members = {
+            _Lead(prefix, end.last_hop, end.ending): tree
+            for prefix, (tree, end) in (route.joined.items() if trees else ())
+            if prefix != tree and tree in trees
+        }
+        self._add(_Lack(absent, leads, members))
+
+    def hand_over(self, classes: dict[int, set[int]], to: "Absentees", without: set[int]) -> None:
+        """Those classes now lack these vantages too. Other prefixes are traced again."""
+        for lack in {k for prefix in without if (k := self._classes.pop(prefix, None))}:
+            lack.leads[1:] = [lead for lead in lack.leads[1:] if lead.prefix not in without]
+            lack.members = {k: tree for k, tree in lack.members.items() if k.prefix not in without}
+        lacks, self._lacks = self._lacks, []
+        for lack in lacks:
+            if vantages := classes.get(name := lack.leads[0].prefix):
+                lack.vantages |= vantages
+                to._add(lack)
+            elif name not in without:
+                self._lacks.append(lack)
+
+    def adopt(self, other: "Absentees") -> None:
+        for lack in other._lacks:
+            self._add(lack)
+
+    def _add(self, lack: _Lack) -> None:
+        self._lacks.append(lack)
+        self._classes |= dict.fromkeys(lack.prefixes, lack)
+
+    def _lacking(self) -> list[_Lack]:
+        """A vantage that has joined a tree may still have missed its grafts or searches."""
+        for prefix, vantage in self._tracer.prober.forgone:
+            if (lack := self._classes.get(prefix)) and lack.tries[vantage] < constants.STRIKES:
+                lack.vantages.add(vantage)
+        return [lack for lack in self._lacks if lack.vantages]
+
+    @property
+    def vantages(self) -> set[int]:
+        return set().union(*(lack.vantages for lack in self._lacking()))
+
+    async def catch_up(self, present: set[int], at_once: int, *, is_early: bool = False) -> None:
+        """Each gets one try for each class, and a few more if it is lost again meanwhile. Those are
+        saved up while it `is_early`."""
+        prober = self._tracer.prober
+
+        async def fill(lack: _Lack) -> None:
+            back = lack.vantages & present
+            pairs = set(product(lack.prefixes, back))
+            owed = prober.forgone & pairs
+            prober.forgone.difference_update(owed)
+            strangers = await self._fill(lack, back)
+            lack.leads = [lead for lead in lack.leads if lead not in strangers]
+            lack.members = {k: tree for k, tree in lack.members.items() if k not in strangers}
+            width = min(len(strangers), constants.FIRST_WALKS)
+            await self._tracer.tasks.each(strangers, partial(self._set_apart, present), width)
+            lack.vantages -= back
+            lack.tries.update(back.intersection(prober.alive))
+            failed = {vantage for _, vantage in prober.forgone & pairs}
+            for prefix, vantage in sorted(owed):
+                if vantage in failed:
+                    prober.forgone.add((prefix, vantage))
+                else:
+                    prober.note("forgone", prefix, vantage, True)
+
+        lacks = [lack for lack in self._lacking() if not present.isdisjoint(lack.vantages)]
+        lacks = [lack for lack in lacks if not (is_early and lack.tries)]
+        await self._tracer.tasks.each(lacks, fill, min(at_once, len(lacks)))
+
+    async def prove_ways_out(self, bad: Iterable[int]) -> None:
+        """No tree has the links that lead from a bad vantage to whatever blinds it."""
+        if lacks := self._lacking():
+            prefix = lacks[0].leads[0].prefix
+            await self._tracer.tasks.gather(self._prove_way_out(n, prefix) for n in sorted(bad))
+
+    async def _prove_way_out(self, vantage: int, prefix: int) -> None:
+        tracer = self._tracer
+        flow = tracer.flows.draw(vantage, prefix, 0, roam=False)
+        with suppress(Unsent):
+            for hop in range(1, constants.LONG_LOOK):
+                if not await tracer.ask(flow, hop, [], "span"):
+                    break
+                await tracer.proving.prove(flow, hop - 1, hop)
+
+    async def _fill(self, lack: _Lack, vantages: set[int]) -> list[_Lead]:
+        """Trace the class again from those vantages alone. Its rows add to the written ones.
+        Returns the prefixes toward which they take another way."""
+        tracer, destination = self._tracer, Destination(0, constants.DOUBT)
+        destination.prefixes = len(lack.prefixes)
+        tree = self._tree(destination, lack.leads[0])
+        tails = [self._tree(destination, lead, tree) for lead in lack.leads[1:]]
+        await self._spanning.span(tree, sorted(vantages))
+        if not tree.ingresses:
+            return []
+        destination.learn_networks()
+        route = Route(tracer, self._spines, self._table, tree, size := len(lack.members))
+        sites = [route.own, *(route.add_site(tail, size) for tail in tails)]
+        for site in sites:
+            await site.written
+        if not self._compares:
+            return []
+        ends = {k.prefix: End(k.ending, k.last_hop, 0, 0) for k in (*lack.leads, *lack.members)}
+        led: defaultdict[int, dict[int, End]] = defaultdict(dict)
+        for lead, leader in lack.members.items():
+            led[leader][lead.prefix] = ends[lead.prefix]
+        outer = [each.strangers(ends) for each in (route.comparison, route.forks)]
+        inner = [route.strangers(site, led[site.tree.prefix]) for site in sites]
+        found = await tracer.tasks.gather(outer + inner)
+        strangers = set(chain(*found))
+        return [lead for lead in (*lack.leads, *lack.members) if lead.prefix in strangers]
+
+    async def _set_apart(self, vantages: set[int], lead: _Lead) -> None:
+        """Give a prefix a whole tree, which replaces any tail that it has led."""
+        tree = self._tree(Destination(0, constants.DOUBT, is_afresh=True), lead)
+        await self._spanning.span(tree, sorted(vantages))
+        route = Route(self._tracer, self._spines, self._table, tree, 1)
+        await route.own.written
+        self.note(route)
+
+    def _tree(self, destination: Destination, lead: _Lead, base: Tree | None = None) -> Tree:
+        graph, goal = self._tracer.graph, None
+        if lead.last_hop and is_identity(lead.last_hop):
+            goal = graph.interface(lead.last_hop)
+            destination.last_hops[goal] = None
+        return Tree(graph, destination, lead.prefix, goal, base, ending=lead.ending)
+
+
+def _inherited(saved: Findings, vantages: int, *, with_members: bool) -> list[_Lack]:
+    bases = dict(zip(*(column.to_pylist() for column in saved["trees"].columns), strict=True))
+    tails: defaultdict[int | None, list[int]] = defaultdict(list)
+    for tree, base in bases.items():
+        tails[base].append(tree)
+
+    wanted = saved["members"]["prefix"] if with_members else saved["trees"]["tree"]
+    wanted = pa.chunked_array([*wanted.chunks, *saved["trees"]["tree"].chunks], wanted.type)
+    ends = saved["ends"].filter(pc.is_in(saved["ends"]["prefix"], wanted))
+    leads = {
+        end["prefix"]: _Lead(end["prefix"], end["last_hop"], Ending(end["ending"]))
+        for end in ends.to_pylist()
+    }
+    ingresses = saved["joins"]
+    ingresses = ingresses.take(
+        last_rows(pair_key(to_numpy(ingresses["tree"]), to_numpy(ingresses["vantage"])))
+    )
+    ingresses = ingresses.filter(pc.field("head") >= 0)  # the others were taken back
+    grouped = ingresses.group_by("tree").aggregate([("vantage", "distinct")])
+    joined = dict(zip(grouped["tree"].to_pylist(), grouped["vantage_distinct"], strict=True))
+
+    members: defaultdict[int, dict[_Lead, int]] = defaultdict(dict)  # by base
+    rows = saved["members"].to_pylist() if with_members else []
+    for prefix, tree in {row["prefix"]: row["tree"] for row in rows}.items():
+        if prefix != tree and prefix in leads and tree in bases:
+            members[tree if bases[tree] is None else bases[tree]][leads[prefix]] = tree
+
+    lacks = []
+    for base in tails[None]:
+        present = joined[base].values if base in joined else pa.array([])
+        if base in leads:
+            absent = set(range(vantages if len(present) < vantages else 0))
+            absent.difference_update(present.to_pylist() if absent else ())
+            own = [leads[tree] for tree in (base, *tails[base]) if tree in leads]
+            lacks.append(_Lack(absent, own, members[base]))
+    return lacks

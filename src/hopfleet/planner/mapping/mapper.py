@@ -1,0 +1,126 @@
+"""Some blocks, from their census to their trees, with one graph for all of them."""
+
+from collections import deque
+from collections.abc import Callable, Container, Iterator, Sequence
+from itertools import count
+
+from hopfleet.core.findings import Findings
+from hopfleet.core.job import Job
+from hopfleet.core.tasks import Group, Turnstile
+from hopfleet.planner import constants
+from hopfleet.planner.census import Census
+from hopfleet.planner.last_map import LastMap
+from hopfleet.planner.mapping.absentees import Absentees
+from hopfleet.planner.mapping.backlog import Backlog
+from hopfleet.planner.mapping.origin import Crew, Origin
+from hopfleet.planner.model.last_graph import LastGraph
+from hopfleet.planner.model.tree import Destination
+from hopfleet.planner.probing import Row
+from hopfleet.planner.steps.passages import Passages
+from hopfleet.planner.steps.spanning import Spanning
+from hopfleet.planner.steps.spines import Spines
+from hopfleet.planner.tracing.tracer import Stage, Tracer
+
+
+class Mapper:
+    """Of so many `targets`. Those that are `placed` keep their trees. If it `replaces` others,
+    their rows are taken back."""
+
+    def __init__(
+        self,
+        tracer: Tracer,
+        census: Census,
+        saved: Findings,
+        targets: int,
+        placed: Container[int] = (),
+        *,
+        replaces: bool,
+    ) -> None:
+        self.tracer, self.census = tracer, census
+        self._crew = crew = Crew(tracer, census, Spanning(tracer), Spines(tracer), placed)
+        self.leads = crew.leads
+        self.absentees = Absentees(tracer, crew.spanning, crew.spines, saved)
+        self._targets, self._replaces = targets, replaces
+        self._count = self._sorted = self._done = 0  # blocks
+        self._blocks = Group(tracer.tasks)
+        self._open = Turnstile(tracer.tasks, tracer.at_once)  # their trees fill the memory
+
+    def recall(self, last: LastMap, job: Job, prefixes: list[int]) -> None:
+        """Begin with the last map's links toward these, and let its trees forecast the new ones."""
+        tracer = self.tracer
+        tracer.relinked = tracer.tasks.spawn(Passages(tracer, last, job, prefixes).prove())
+        tracer.last_graph = LastGraph(last, tracer.graph)
+
+    def start(self, blocks: list[list[int]], then: Callable[[list[int]], None]) -> None:
+        """`then` hears of each block when its trees are written."""
+        self._count += len(blocks)
+        self._blocks.start(self._admit(deque(blocks), then, count()))
+
+    async def work_off(self, backlog: Backlog, then: Callable[[list[int]], None]) -> None:
+        """Start its blocks, and then those that other shards hand over."""
+        ranks = count()
+        self._count += len(backlog)
+        await self._admit(backlog, then, ranks)
+        while blocks := await backlog.take():
+            self._count += len(blocks)
+            self._targets += sum(map(len, blocks))
+            await self._admit(deque(blocks), then, ranks)
+
+    async def _admit(
+        self,
+        blocks: Backlog | deque[list[int]],
+        then: Callable[[list[int]], None],
+        ranks: Iterator[int],
+    ) -> None:
+        while waiting := len(blocks):
+            await self._open.enter(rank := next(ranks))
+            self._count -= waiting - len(blocks)  # which were handed over meanwhile
+            if not blocks:
+                return self._open.leave()
+            self._blocks.start(self._map(blocks.popleft(), rank, then))
+
+    async def finish(self) -> None:
+        await self._blocks.finish()
+
+    @property
+    def progress(self) -> float:
+        """The census, the spanning and the search each take about a third of the probes."""
+        ended = min(self.census.ended / max(self._targets, 1), 1)  # it may have other targets too
+        return (ended + (self._sorted + self._done) / max(self._count, 1)) / 3
+
+    async def _map(self, prefixes: list[int], rank: int, then: Callable[[list[int]], None]) -> None:
+        # A wrong path is wrong for every prefix of its tree, so large blocks bear less doubt.
+        relative = len(prefixes) * self._count / self._targets
+        doubt = constants.DOUBT / min(max(relative, constants.LIGHTEST), constants.HEAVIEST)
+        destination = Destination(rank + Stage.SPAN * self.tracer.at_once, doubt, self._replaces)
+        origin = Origin(self._crew, prefixes, destination)
+        await origin.sort()
+        self._sorted += 1
+        await origin.place()
+        then(prefixes)
+        self._done += 1
+        for route in origin.routes:
+            self.absentees.note(route)
+        origin.routes.clear()  # they refer back to it, and a shard collects no cycles
+        self._open.leave()
+
+    def follow(self, table: str, rows: Sequence[Row]) -> None:
+        tracer, graph = self.tracer, self.tracer.graph
+        if table == "stand_ins":
+            tracer.recurring.follow(rows)
+        elif table == "links":
+            tracer.proving.follow(rows)
+            for near, far, gap, is_doubted in rows:
+                if not is_doubted and tracer.recurring.addresses.isdisjoint((near, far)):
+                    graph.link(graph.interface(near), graph.interface(far), (None,) * gap)
+        elif table == "aliases":
+            tracer.proving.follow_aliases(rows)
+        elif table == "crossed":
+            tracer.counts.follow(rows)
+        elif table == "claimed":
+            for shard, keys in rows:
+                if shard != tracer.shard:
+                    tracer.searched.update(keys)
+        elif table == "searched":
+            for (keys,) in rows:
+                tracer.searched.update(keys)

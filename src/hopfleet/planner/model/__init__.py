@@ -1,0 +1,1 @@
+"""What a round knows of the network, beside what the last map knew. Nothing here probes."""
