@@ -156,3 +156,11 @@ def test_no_loop_is_misread_behind_per_packet_branches_of_which_the_shortest_is_
     count = Count(drawing.set("f# g#", hashed=Hashed.PACKET).set("agg#", **answers).network())
     assert not count.wrong() and not count.misplaced()
     assert len(count.unfinished()) < 50
+
+
+def test_prefixes_in_one_loop_behind_per_packet_branches_share_the_ways_to_its_routers():
+    drawing = Drawing().sites("core fork long mid agg edge", targets=20, fates=[Fate.LOOP])
+    drawing.link("fork mid").set("fork", hashed=Hashed.PACKET).set("agg", echoes=True)
+    count = Count(drawing.network())
+    assert not count.wrong() and not count.unfinished()
+    assert count.prober.kinds["loop"] < 100 * 20  # unshared, each takes about 170

@@ -1,6 +1,7 @@
 """Routers that stop any share of the vantages, toward some targets."""
 
 from dataclasses import replace
+from ipaddress import IPv6Address
 from itertools import combinations
 
 import numpy as np
@@ -12,6 +13,7 @@ from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Filter
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
 from hopfleet.planner import constants
+from hopfleet.planner.census.second_looks import SecondLooks
 from hopfleet.planner.census.stops import Stops
 from tests.planner.test_census import count_right, findings
 from tests.support.census import Count
@@ -104,6 +106,29 @@ def test_such_a_stop_in_another_network_than_the_last_hop_is_disputed(tmp_path):
                 "disputed",
                 [row["last_hop"], edges[n // 3]],
             )
+
+
+def test_such_a_stop_is_disputed_within_one_network_too(tmp_path):
+    drawing = stopped(4, combinations(range(4), 3), 3, Fate.DARK).set("up#", filters=Filter.GUARDS)
+    network = drawing.network()
+    for n, row in enumerate(Round(network, network.job(), tmp_path).rows("destinations")):
+        named = row["candidates"] if row["basis"] == "disputed" else [row["last_hop"]]
+        routers = {network.router_of(IPv6Address(each).packed) for each in named}
+        assert network.prefixes["router"][n] in routers
+
+
+def test_an_end_that_has_lasted_and_is_found_again_waits_out_no_second_outage(monkeypatch):
+    look, looks = SecondLooks._look, []
+
+    async def look_and_trace_again(self, prefix, *args):
+        await look(self, prefix, *args)
+        looks.append(prefix)
+        if len(looks) == 1:
+            await self._block.trace(prefix)
+
+    monkeypatch.setattr(SecondLooks, "_look", look_and_trace_again)
+    count_right(Drawing(4).sites("core agg edge", 1, 1, [Fate.DARK]))
+    assert looks == [0]
 
 
 def ends_at_a_stop(drawing):

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from hopfleet.core.findings import Ending
 from hopfleet.maps import index as ix
 from hopfleet.maps.arcs import rows_under
 from hopfleet.maps.arrays import NONE, Array, octets
@@ -40,8 +41,9 @@ def graded(index: ix.Index) -> ix.Bases:
 
 
 def _rivals(index: ix.Index) -> Array:
-    """By prefix, a router in another network than its last hop, at which its tree ends too. It may
-    be the same router, another site, or what lies past a filter that passes for the last hop."""
+    """By prefix, another address at which its tree ends too. It may be the same router, another
+    site, or what lies past a filter that passes for the last hop. Within one network it counts only
+    if no target has answered from behind the last hop."""
     prefixes, router = index.prefixes, index.addresses.router
     placed = np.flatnonzero((prefixes.tree != NONE) & (prefixes.last_hop != NONE))
     keys = ix.pair_key(prefixes.tree[placed], prefixes.last_hop[placed])
@@ -51,7 +53,10 @@ def _rivals(index: ix.Index) -> Array:
     owners, rows = rows_under(ends, ix.high(sites))
     own, other = ix.low(sites[owners]), ix.low(ends[rows])
     network = octets(index.addresses.address)[:, :NETWORK_BYTES]
-    differs = (router[own] != router[other]) & (network[own] != network[other]).any(axis=1)
+    is_reached = prefixes.ending[placed] == Ending.REACHED
+    may_stop = ~np.isin(router[own], router[prefixes.last_hop[placed[is_reached]]])
+    may_stop |= (network[own] != network[other]).any(axis=1)
+    differs = (router[own] != router[other]) & may_stop
     by_site, rivals = (np.full(len(each), NONE, np.int32) for each in (sites, prefixes.key))
     by_site[owners[differs]] = other[differs]
     rivals[placed] = by_site[site]

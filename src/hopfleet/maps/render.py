@@ -26,7 +26,7 @@ _BASES = {
     "agreed": "several vantages end at the last hop",
     "single": "only one vantage is known to end at the last hop",
     "likely": "two readings fit, and the signs favour the first",
-    "disputed": "other vantages end in another network, and may have got further",
+    "disputed": "other vantages end elsewhere, and may have got further",
     "ambiguous": "two readings fit, and nothing favours either",
 }
 # Destination Unreachable, by code (RFC 4443, 3.1).

@@ -32,7 +32,7 @@ class Basis(IntEnum):
     QUOTED = 2  # the target's own answer puts it right behind
     LIKELY = 3  # the signs favour it, but the packets fit a second reading
     AMBIGUOUS = 4  # nothing favours either reading, so neither is the last hop
-    DISPUTED = 5  # other vantages end in another network, and nothing shows who got further
+    DISPUTED = 5  # other vantages end elsewhere, and nothing shows who got further
 
 
 class End(NamedTuple):
