@@ -287,8 +287,9 @@ class Search:
                 lacking = max(lacking, (flows_due(bundle) - flows) * width(arcs) / links)
                 if flows < stopping_point(links) / 2:
                     tally.promise = max(tally.promise, (3 * links - 1) * tally.care)
-        if unpaired := sum([not _leads_to(node, far) for far in tally.lacks]):
-            due = tally.lacks_since + flows_needed(width(arcs) + unpaired, effort.MISS / tally.care)
+        if not all(_leads_to(node, far) for far in tally.lacks):
+            # The more it lacks, the sooner one shows. So the flows for one are enough for many.
+            due = tally.lacks_since + flows_needed(width(arcs) + 1, effort.MISS / tally.care)
             lacking = max(lacking, due - tally.passed)
         return lacking - tally.pending
 
