@@ -1,4 +1,4 @@
-# One image for every role. See docs/containers.md.
+# One image for every role. See docs/tasks/deploy.md.
 FROM python:3.11-bookworm AS build
 WORKDIR /hopfleet
 COPY pyproject.toml constraints.txt README.md LICENSE ./

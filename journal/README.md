@@ -1,6 +1,6 @@
 # Journal
 
-Each entry gives a problem, the options that were tried, and their figures at the time. [The manual](../README.md#manual) describes the product as it is.
+Each entry gives a problem, the options that were tried, and their figures at the time. [The manual](../docs/README.md) describes the product as it is.
 [bugs/](bugs) has a report for each cause of a bug, named after its symptom.
 
 ## The budget
@@ -128,3 +128,4 @@ Each entry gives a problem, the options that were tried, and their figures at th
 - [A second reading of the changed tests](second-reading-of-changed-tests.md)
 - [How to compare with tools that have no budgets](baselines.md)
 - [Against other tools](comparison.md)
+- [Figures of the parts](figures-of-the-parts.md)

@@ -9,7 +9,7 @@ All figures are virtual time, one run each. Runs of one `small` network differ b
 
 ## The design
 
-[Tracing](../docs/tracing.md#required-and-optional-work) has the rule. The hottest router gets no optional probe beyond a floor, so its load is what it must give anyway, and all shares are of that.
+[Tracing](../docs/concepts/paths.md) has the rule. The hottest router gets no optional probe beyond a floor, so its load is what it must give anyway, and all shares are of that.
 No count of required replies is needed, and the keeper already tells every shard each router's load.
 
 Each step has its own allowance, since searches come first and would leave spots nothing.

@@ -70,7 +70,7 @@ router. `tests/lab/test_baselines.py` checks such rates against the emulator's b
 
 This favours them. The rate is known beforehand, and Yarrp and Diamond-Miner get a new one for every
 sweep. They never wait for a reply or a timeout, share stop sets without delay, confirm no link,
-and are stopped the moment that they reach 99%. hopfleet runs in the [simulator](../docs/simulator.md), with
+and are stopped the moment that they reach 99%. hopfleet runs in the [simulator](../docs/internals/testing.md), with
 round trips, leases and retries.
 
 ```sh
@@ -94,7 +94,7 @@ each, on a 32-core AMD EPYC shared with other work, with an earlier planner (rec
 | hopfleet | 58 | 76,738 | 97.55% | 0 | 0 |
 
 scamper's false silent hops are blanks before a trace's last reply, at hops where every router
-answers, over all 36,000 traces. hopfleet's are [the audit's](../docs/emulator.md#the-audit). On this seed
+answers, over all 36,000 traces. hopfleet's are [the audit's](../docs/reference/emulator.md#the-audit). On this seed
 hopfleet misses the 99% gate, and finds fewer links than the slower scampers.
 
 ```sh

@@ -35,7 +35,7 @@ In the simulator, where computing is free, the ramps took under 3 s. Real succes
 | Start at the predecessor's rates | Not built. A successor's contexts are empty, so its first probes surprise most. The ramps are unchanged; pools only keep their true counts of trials. |
 
 Four tries on seed 2 took 7.1, 9.5, 11.0 and 17.8 s just before the first two changes, and 6.1, 7.6, 6.8 and 7.6 s
-after. [The figures](../docs/promises.md#figures) are from another seed.
+after. [The figures](figures-of-the-parts.md#faults-on-separate-machines) are from another seed.
 
 An early claim had been turned down, because a stall of 2 s then costs a takeover. Three things answer that: takeovers
 are cheaper, a watcher that was itself cut off waits the whole term, and a holder asks for more patience while it is
@@ -160,5 +160,5 @@ Real `medium` rounds did not follow: 3.8 to 7.3% on four seeds, on a slow machin
 | A successor planned while other shards' news was still arriving, so its paths were cut short. The smaller simulated networks have little news | Its trees wait for the news, which it asks for without a pause. It is no longer sent its own | 2.3 to 4.5% on those four |
 | A tree has up to 32 traces under way, and reviews wait long at hot routers. All were begun again | Traces go on along their saved flows. Unsettled doubts are a tally. A loose end is retraced once in a round | 2.2% and 0.7% on two of them |
 
-Six fresh seeds then had [-1.5 to 1.0%](../docs/promises.md#figures). That is a balance, and not a takeover without loss: about 0.8% is probes that were not saved or not yet tallied,
+Six fresh seeds then had [-1.5 to 1.0%](figures-of-the-parts.md#faults-on-separate-machines). That is a balance, and not a takeover without loss: about 0.8% is probes that were not saved or not yet tallied,
 0.2% is counters read again, and dropped checks and sortings give back about 1%.

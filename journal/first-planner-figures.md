@@ -2,7 +2,7 @@
 
 These stood in the manual at aa2a0c9. The audit then allowed 90% of paths, counted false links at per-packet balancers apart, and did not score branches.
 
-A round's time counts only if it passes every [gate](../docs/emulator.md): no router overrun, 99.9% of last
+A round's time counts only if it passes every [gate](../docs/reference/emulator.md): no router overrun, 99.9% of last
 hops, 99% of links, no false link or false silent hop, and 90% of paths. Not every round does.
 
 All figures are from real processes unless marked, with routers at 100 replies a second, on AMD EPYC
@@ -32,7 +32,7 @@ No router was asked for more than 76% of its rate. Last hops were at least 99.99
 
 On 24 agents and 8,000 prefixes, a round takes 58 to 68 s where leased textbook Doubletree takes
 198 to 205 s and misses three gates ([three runs each](baseline.md)).
-[Other tools](comparison.md) and [rounds with faults](../docs/promises.md) have their own pages.
+[Other tools](comparison.md) and [rounds with faults](../docs/concepts/promises.md) have their own pages.
 
 ## Other networks
 
@@ -52,7 +52,7 @@ At commit 9a5cee1:
 |---|---|--:|--:|--:|---|
 | `core_routers=12` | 5061 | 428, 280 | 99.4 | 97.6, 97.9 | 0 of 2 |
 | `routing_classes=3` | 5062 | 652, 386 | 99.6 | 93.5, 92.2 | 0 of 2 |
-| `--no-asn` | 5060 | 442, 327 | 99.6 | 95.0, 96.5 | cold: 1 overrun, at a hub in pieces. That commit has no [hosts](../docs/aliases.md) |
+| `--no-asn` | 5060 | 442, 327 | 99.6 | 95.0, 96.5 | cold: 1 overrun, at a hub in pieces. That commit has no [hosts](../docs/concepts/aliases.md) |
 | `loss=0.01 link_failures=1` | 5063 | 379, 257 | 99.6 | 96.5, 96.0 | 0 of 2 |
 | `small` with `--rough`; cold | 5055-5059 | 111-221 | 99.2-100 | 78.8-95.4 | all: 9 to 22 routers overrun, 3 to 20 false links |
 
@@ -90,7 +90,7 @@ the cause. No real round at fc8f64b, 88fb2f6 or 7e964f7 had an overrun. In the s
 
 | where | what |
 |---|---|
-| four networks that hosts were tuned on, where an unlisted hub answers from its egress and stays in [pieces](../docs/aliases.md) | no overrun in 34 rounds, but peaks of up to 92% |
+| four networks that hosts were tuned on, where an unlisted hub answers from its egress and stays in [pieces](../docs/concepts/aliases.md) | no overrun in 34 rounds, but peaks of up to 92% |
 | 1 of 56 rounds with four times the per-packet balancers | 2 drops in one burst, cause unknown |
 | `medium` seed 41 on one shard, without its inventory | drops in a burst, with no router above 73% in any second |
 
@@ -156,4 +156,4 @@ four rounds at a time on 32 cores. The goals are 1.3 times as long and 2% more p
 | 13306 | 12 | 6 | 362, 395 | 1.0% | 99.44, 99.51 | 97.4, 97.4 |
 
 Rounds without faults differ too: by 0.3% and 1% of their probes on two seeds, and a slow tail can add 3%. So a single pair can miss: two seeds that the takeover was tuned on had 2.2% and 0.7%.
-[A successor repeats some probes](../docs/architecture.md#after-a-takeover).
+[A successor repeats some probes](../docs/internals/architecture.md#processes).

@@ -10,7 +10,7 @@ and sorting's division had no ceiling.
 
 ## The design
 
-[The manual](../docs/membership.md) describes it. Three choices carry it.
+[The manual](../docs/concepts/paths.md) describes it. Three choices carry it.
 
 - **Other prefixes, other places.** A class is found by pooling: any one of its prefixes at any place that shows it. So nothing needs to be asked twice, and the load spreads over the whole tree.
 - **A difference belongs to the tree, not to the prefix.** It is confirmed once, and then costs every prefix one probe, at any of the places that show it. Members that passed earlier are asked too.

@@ -8,7 +8,7 @@ changes the answers of hundreds of sentinels, most of them on links that still w
 ## Design
 
 A link is *lost* when no flow is found to cross it, and only lost links can be named. Among those, the cause is the one that the most of their paths have.
-`docs/monitoring.md` has the rules.
+`docs/concepts/monitoring.md` has the rules.
 
 Considered, and not built:
 

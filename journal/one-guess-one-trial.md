@@ -22,7 +22,7 @@ A stream's past is a sample only of probes in random order. Outside the census t
 
 ## The decision
 
-Such a wave gets a fixed rate, whatever its stream has earned, and pays where it was last surprised. [The budget](../docs/budget.md#probes-that-rest-on-one-guess) has the rules.
+Such a wave gets a fixed rate, whatever its stream has earned, and pays where it was last surprised. [The budget](../docs/budget.md#when-nobody-knows-who-will-answer) has the rules.
 They replace the shadow for doubtful repeats, and the conditions on [a known refuser](bugs/refused-prefix-asked-again.md).
 
 `tests/budget/test_trials.py` shows each by itself: without them, the waves exceed their bounds by 23 (proofs), 236 (a spread guess) and 53 slots (refusals).

@@ -4,7 +4,7 @@
 
 On one machine every process shares a clock, a kernel and a disk, and no packet is ever delayed or
 cut off. Unsynced writes survive a kill. So the fault tests there cannot show that the promises hold
-through a partition or a power cut, nor that [the operating guide](../docs/operating.md) works.
+through a partition or a power cut, nor that [the operating guide](../docs/tasks/deploy.md) works.
 
 ## Method
 

@@ -1,5 +1,5 @@
 # Three replicas and three agents that map and monitor an emulated network. No probe leaves it.
-# All share one volume with every credential, which suits a trial only. See docs/containers.md.
+# All share one volume with every credential, which suits a trial only. See docs/tasks/deploy.md.
 name: hopfleet
 
 x-role: &role

@@ -52,4 +52,4 @@ would still cost that round on each move of the disks. So agents [were given dis
 
 A reload takes 0.3 s longer, for the agents to hear of it, and a restart of most replicas 1 s.
 A fleet that starts on empty disks under running agents numbers on from their last map. An agent that is taken over can
-[do more harm](../../docs/security.md).
+[do more harm](../../docs/tasks/access.md).

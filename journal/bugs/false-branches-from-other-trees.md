@@ -26,7 +26,7 @@ Each lump was one inference that served many paths. In points of paths, on the r
 ## Fix
 
 A tree's own flows now veto a diamond's side or a parallel link that they would have taken, but for a chance of 1 in 7
-(`maps/branching/vetoes.py`). The other rows each have their own evidence: see [the map format](../../docs/map-format.md#paths).
+(`maps/branching/vetoes.py`). The other rows each have their own evidence: see [the map format](../../docs/reference/map-format.md#paths).
 
 Tried, on the same saved rounds:
 

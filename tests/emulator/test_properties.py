@@ -1,4 +1,4 @@
-"""How hard the generated networks are. docs/emulator.md states the same figures."""
+"""How hard the generated networks are. docs/reference/emulator.md states the same figures."""
 
 import numpy as np
 import pytest

@@ -1,6 +1,5 @@
 """Tables, JSON lines and counts by class hold just the paths that `routes` gives one by one."""
 
-import re
 from dataclasses import replace
 from pathlib import Path
 
@@ -21,11 +20,11 @@ from hopfleet.maps.inference import _engine, classes
 from hopfleet.maps.paths import routes
 from hopfleet.maps.reader import Map
 from tests.support.lab import tiny
+from tests.support.manual import blocks
 from tests.support.maps import Sketch
 from tests.support.released import unpack
 
-MANUAL = (Path(__file__).parents[2] / "docs" / "sql.md").read_text(encoding="utf-8")
-ONE_PAIR, ALL_PAIRS, *_ = QUERIES = re.findall(r"```sql\n(.*?)```", MANUAL, re.DOTALL)
+ONE_PAIR, ALL_PAIRS, *_ = QUERIES = blocks("tasks/sql.md", "sql")[1:]
 
 
 def generated(directory):

@@ -1,1 +1,1 @@
-"""Watches the network for changes from the last map. docs/monitoring.md has the rules."""
+"""Watches the network for changes from the last map. docs/concepts/monitoring.md has the rules."""
