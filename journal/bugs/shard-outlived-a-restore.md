@@ -3,5 +3,8 @@
 Shards on replicas die with them. One on a worker kept repeating its last batch while all replicas were restored from a backup.
 They took it, far beyond the end of their log, and the gap passed for a loss: the restored round ended without a map.
 
-A worker now ends its roles once no replica has answered it at two checks in a row. One that is frozen throughout a restore could still do this, so the manual says to stop workers too.
-`tests/fleet/test_upkeep.py` leaves its worker running. It meets the case only if that holds a shard at the time.
+The first cure had a worker end its roles once no replica answered it. That missed one which was frozen throughout, and is gone.
+Now a replica that lacks the record before asks a majority for it, once for each writer. If none has it, the writer is fenced.
+Refusing every record after a gap would have been simpler, but a replica that lags could then not vote until its next repair.
+
+`tests/store/test_restores.py` has the case. Still open: a writer that is frozen in the milliseconds between reading a log and saving its own record 0.

@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from hopfleet.store import KeptMaps, Lost, files
+from hopfleet.store import Fenced, KeptMaps, Lost, files
 from hopfleet.store.shelf import Shelf
 from tests.support.maps import Sketch
 from tests.support.store import Cluster, batch, flip_bit, map_text, numbers, stalls
@@ -47,6 +47,26 @@ async def test_a_backup_with_a_bad_record_gives_an_error_and_not_a_hang(cluster)
     cluster.switch.heal()
     with pytest.raises(Lost, match="record 2 of shard0"):
         await asyncio.wait_for(cluster.client().read(1), 60)
+
+
+@pytest.mark.parametrize("is_successor", [False, True])
+async def test_a_writer_that_slept_through_a_restore_leaves_no_gap(cluster, is_successor):
+    await (await cluster.start()).settle()
+    log = await cluster.client().take_over(1, 0, epoch=1)
+    await log.save(batch(0))
+    await asyncio.sleep(10)
+    backup = cluster.back_up(0)
+    if is_successor:
+        log = await cluster.client().take_over(1, 0, epoch=2)
+    await log.save(batch(1))
+    cluster.stop()
+    for index in range(3):
+        cluster.restore(index, backup)
+    await cluster.start()
+    with pytest.raises(Fenced):
+        await asyncio.wait_for(log.save(batch(2)), 60)
+    await (await cluster.client().take_over(1, 0, epoch=1)).save(batch(3))
+    assert numbers(await cluster.client().read(1)) == [0, 3]
 
 
 async def test_a_job_is_revised_after_the_wall_clock_has_stepped_back(cluster, monkeypatch):

@@ -143,20 +143,16 @@ class _Worker:
 
     async def _keep_checking(self) -> NoReturn:
         """A tenure needs only one replica, so a role could be held here without being served."""
-        is_alone = False
         failed, disk = 0, DiskCheck(self._config.store_dir(self._me.name))
         while True:
             await asyncio.sleep(CHECK_S)
             flaw = self._check_replicas() or (await disk.check()).flaw
-            was_alone, is_alone = is_alone, not self._reached_by
-            failed = failed + 1 if flaw or is_alone else 0
+            failed = failed + 1 if flaw or not self._reached_by else 0
             self._trouble = flaw if failed >= PATIENCE else None
             if failed == PATIENCE:
                 cause = flaw or "; ".join(sorted(set(self._refusals.values())))
                 log.warning("%s can take no work: %s", self._me.name, cause)
-            # The replicas may return from a backup, where a later batch would leave a gap.
-            must_stop = self._trouble or (was_alone and is_alone)
-            for started in self._roles.values() if must_stop else ():
+            for started in self._roles.values() if self._trouble else ():
                 started.task.cancel()
 
     def _check_replicas(self) -> str | None:

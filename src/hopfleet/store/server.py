@@ -6,7 +6,7 @@ import logging
 import secrets
 import shutil
 from asyncio import to_thread
-from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
 from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
@@ -56,6 +56,7 @@ class StoreServer:
         self._directory = directory
         self._disk: Disk | None = None
         self._incarnation: int | None = None  # None until it has caught up
+        self._followed: dict[str, Segment] = {}  # by kind of log: the last that was added to
         self._writing = asyncio.Lock()  # keeps chunks in the order in which they came
 
     def mount(self, server: Server) -> None:
@@ -187,8 +188,27 @@ class StoreServer:
         return receipt
 
     async def _keep(self, disk: Disk, record: Record) -> Receipt:
+        if await self._would_leave_gap(disk, record):
+            # Not remembered: the restored fleet's own writers may have earlier terms.
+            name, term = record.segment
+            fence = Marks(fences={name: term._replace(tiebreak=term.tiebreak + 1)})
+            return Receipt(serving=False, incarnations=disk.marks.incarnations, refusal=fence)
         await disk.append(record.segment, [(record.sequence, record.payload)])
         return Receipt(serving=self.serving, incarnations=disk.marks.incarnations)
+
+    async def _would_leave_gap(self, disk: Disk, record: Record) -> bool:
+        """A majority has the record before, unless the writer has outlived a restore."""
+        segment = record.segment
+
+        def reaches(held: Mapping[Segment, Held]) -> bool:
+            return held.get(segment, Held()).end >= record.sequence
+
+        if self._followed.get(segment.log.kind) != segment and not reaches(disk.held):
+            holdings = await asyncio.wait_for(self._replicas.merge(Marks()), CALL_S)
+            if not any(reaches(each.segments) for each in holdings.values()):
+                return True
+        self._followed[segment.log.kind] = segment
+        return False
 
     async def _write(self, disk: Disk, chunk: Chunk) -> None:
         async with self._writing:
