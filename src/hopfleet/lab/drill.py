@@ -52,6 +52,12 @@ def run_drill(network: Network, hosts: Hosts, api: str, say: Callable[[str], Non
                 break
             time.sleep(POLL_S)
     counters = hosts.counters()
-    drill.false_events = len(score_events(network, counters.changes, drill.events).false)
+    # What changed between the rounds is not in the emulator's log.
+    version = client.status().version
+    earlier = {each.subject for each in drill.events if each.map != version}
+    scored = [each for each in drill.events if each.subject not in earlier]
+    for event in score_events(network, counters.changes, scored).false:
+        drill.false_events += 1
+        say("\n".join(["No change explains this event:", *in_full(event), ""]))
     drill.overruns = len(counters.overruns) - overruns
     return drill
