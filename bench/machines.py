@@ -9,9 +9,13 @@ A machine may have several roles, as in `e=emulator,agents`. None runs anything 
 follows the fleet's status. The first emulator's machine also starts the rounds, and prints their
 pace and their audits. Every machine prints its processes' peak memory after each round, and `done`
 after the last. Then end it with SIGTERM. A replica's or a worker's command may be run again.
+
+With `prepare --monitor` the fleet also monitors, and the last round's emulators go on running. The
+first of their machines then prints the command that fails links and scores the events.
 """
 
 import argparse
+import json
 import multiprocessing
 import os
 import shutil
@@ -43,6 +47,7 @@ from hopfleet.lab.emulator import SIZES, Counters, Network, evolve
 from hopfleet.lab.emulator.control import Hosts, serve
 from hopfleet.lab.emulator.host import Host
 from hopfleet.lab.emulator.profiles import Profile
+from hopfleet.lab.emulator.service import GATEWAYS
 from hopfleet.lab.emulator.sockets import Sockets, resolve
 from hopfleet.lab.faults import Evidence
 from hopfleet.lab.faults.promises import saved_results_are_published
@@ -64,6 +69,7 @@ class Kit(msgspec.Struct):
     emulators: int  # processes on each of their machines
     rounds: int
     receipts: bool
+    monitor: bool = False
 
     def hosts(self, role: str) -> list[str]:
         return [host for host, roles in self.machines.items() if role in roles]
@@ -79,7 +85,9 @@ class Kit(msgspec.Struct):
 def prepare(options: argparse.Namespace) -> None:
     listed = (each.partition("=") for each in options.machines)
     machines = {host: roles.split(",") for host, _, roles in listed}
-    kit = Kit(machines, options.port, options.emulators, options.rounds, options.receipts)
+    kit = Kit(
+        machines, options.port, options.emulators, options.rounds, options.receipts, options.monitor
+    )
     given = {role for roles in machines.values() for role in roles}
     if given | {"worker"} != set(ROLES) or len(machines) < len(options.machines):
         sys.exit(f"name each host once, and give all of {', '.join(ROLES)}; workers are optional")
@@ -97,6 +105,7 @@ def prepare(options: argparse.Namespace) -> None:
         _pack(folder / f"network-{number}")
     job = {name: f"inputs/{name}.csv" for name in ("targets", "routers", "origins")}
     job |= {"vantages": "vantages.csv", "rate": network.shape.rate, "burst": network.shape.burst}
+    job |= {"monitor": kit.monitor}
     replicas = [
         {"name": f"replica-{n}", "host": host, "port": kit.port, "api": api}
         for n, (host, api) in enumerate(zip(kit.hosts("replica"), kit.apis(), strict=True))
@@ -113,7 +122,7 @@ def _pack(folder: Path) -> None:
 
 def _toml(table: dict) -> str:
     return "".join(
-        f"[{key}]\n{_toml(value)}" if isinstance(value, dict) else f"{key} = {value!r}\n"
+        f"[{key}]\n{_toml(value)}" if isinstance(value, dict) else f"{key} = {json.dumps(value)}\n"
         for key, value in table.items()
     )
 
@@ -147,12 +156,17 @@ class Machine:
         if "agents" in self.roles:
             self.stack.enter_context(_forked(self.run_agents))
         for number in range(1, self.kit.rounds + 1):
-            with self.emulating(number):
+            with ExitStack() as emulators:
+                emulators.enter_context(self.emulating(number))
                 if self.host == self.kit.hosts("emulator")[0]:
                     self.conduct(number)
+                if self.kit.monitor and number == self.kit.rounds:
+                    self.stack.push(emulators.pop_all())
                 # The pause says that the routers' counters have been read.
                 self.until(lambda s, n=number: (s.version or 0) >= n and (s.paused or s.round))
                 self.report(number)
+        if self.kit.monitor and self.unaudited:
+            self.offer_drill()
         judges = [_forks.Process(target=self.judge, args=each) for each in self.unaudited]
         for judge in judges:
             judge.start()
@@ -218,6 +232,16 @@ class Machine:
         counters.save(self.data / f"counters-{number}.npz")
         self.map(number)
         self.unaudited.append((number, round_s, [*loads.values()]))
+
+    def offer_drill(self) -> None:
+        network = self.unpack(f"network-{self.kit.rounds}")
+        (network / GATEWAYS).write_text("\n".join(self.emulator.gateways))
+        print(
+            f"hopfleet round resume --config {self.config.source} &&",
+            f"python -m bench.monitoring links -v --network {network}",
+            f"--api {','.join(self.kit.apis())} --credentials {self.config.credentials}",
+            flush=True,
+        )
 
     def judge(self, number: int, round_s: float, loads: list[RouterLoad]) -> None:
         """It takes minutes at full size, so the rounds do not wait for it."""

@@ -1,6 +1,7 @@
 """Scores the monitor's events against the emulator's truth.
 
 In virtual time:  python -m bench.monitoring links --size medium --seed 2 --maps DIR
+With the map of an earlier round: python -m bench.monitoring links --network NET --map MAP
 On real processes, once `hopfleet emulate NET` and `hopfleet map --stay --api API` have a map:
 python -m bench.monitoring links --network NET --api API
 """
@@ -107,8 +108,8 @@ def faults(network: Network, seconds: float, random: Random) -> Conditions:
 class Fleet:
     """A running one, in the place of a `Watch`."""
 
-    def __init__(self, api: str) -> None:
-        self._client, self._since, self.events = Client(api), time.time(), list[Event]()
+    def __init__(self, client: Client) -> None:
+        self._client, self._since, self.events = client, time.time(), list[Event]()
 
     def run(self, seconds: float) -> list[Event]:
         time.sleep(seconds)
@@ -143,7 +144,7 @@ def in_real_time(options: argparse.Namespace) -> None:
     network, hosts = Network.load(options.network), running_hosts(options.network)
     for trial in options.trials:
         hosts.reset()
-        fleet, began = Fleet(options.api), time.time()
+        fleet, began = Fleet(Client(options.api.split(","), options.credentials)), time.time()
         carry_out(network, trial, hosts.change, fleet.run, options)
         counters = hosts.counters()
         changes = tuple(each for each in counters.changes if each.at_s > began)
@@ -166,13 +167,13 @@ def time_rounds(network: Network, job: Job, map_dir: Path, tries: int) -> None:
 
 def in_virtual_time(options: argparse.Namespace) -> None:
     profile = profile_of(options.size, options.profile, options.set, False)
-    calm = network_of(profile, options.seed, None)
+    calm = Network.load(options.network) if options.map else network_of(profile, options.seed, None)
     churn = profile_of(options.size, "churn", None, False).shape
     rates = {name: options.churn * getattr(churn, name) for name in ("churn_routes", "churn_links")}
     job = calm.job()
     with tempfile.TemporaryDirectory() as scratch:
-        name = f"{options.size}-{options.profile}-{options.seed}"
-        if not (map_dir := (options.maps or Path(scratch)) / name / "1").exists():
+        name = options.map or f"{options.size}-{options.profile}-{options.seed}"
+        if not (map_dir := options.map or (options.maps or Path(scratch)) / name / "1").exists():
             simulate(calm, job, map_dir, seed=options.seed)
         for trial in options.trials:
             if trial == "round":
@@ -202,7 +203,9 @@ def main() -> None:
     parser.add_argument("--churn", type=float, default=1, help="times the profile's")
     parser.add_argument("--faults", action="store_true", help="strike a process every 40 s")
     parser.add_argument("--maps", type=Path, help="keeps the first maps for other runs")
-    parser.add_argument("--network", type=Path, help="of a running emulator")
+    parser.add_argument("--network", type=Path, help="of a running emulator, or of --map")
+    parser.add_argument("--map", type=Path, help="to monitor in virtual time")
+    parser.add_argument("--credentials", type=Path, help="of a fleet whose API needs them")
     parser.add_argument("--api", help="of a running fleet")
     parser.add_argument("-v", "--verbose", action="store_true")
     options = parser.parse_args()
