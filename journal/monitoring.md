@@ -53,3 +53,21 @@ Still open:
 - One of 15 parallel links between two loopbacks failed, which no address shows, and a rare link behind it was named. Up to 512 new flows did not find that link,
   and took 30 s more, so the bound stays at 256.
 - Probes to a link's far address were meant to tell a failure from a change of route. But they follow the new route too, so they only break ties.
+- A link out of a diamond into a loopback is named one link too early. Making `only_lacks_near` a tie-break, in place of a filter, did not cure it.
+
+## Containing exceptions
+
+Ending the last shard's process for an exception would cost the round if that recurred. The monitor's tasks still take their turns among the shard's,
+but an exception now ends only them, and a new monitor starts in the same process. A queue of its own would not do: the shard resolves the futures that they await.
+
+## At full size
+
+Virtual time, one run, on a cold `meridian` map without replies' flows: one flow for each of 82% of its 269,254 wires, and none for classes.
+
+| | |
+|---|---|
+| choosing sentinels | 8.7 s of CPU and 0.46 GB, beside 2.2 GB of the map's files |
+| sentinels | 5,000 a second, which is the cap: a tick comes every 60 ms. About 89,000 are overdue, so each period is some 18 s longer |
+| CPU of the whole simulation | 1.2 s a second; 3 s at first, half of it for the keeper's judging of aliases |
+| the busiest router | 8 replies a second |
+| 20 core links | all named, median 17 s, at most 114 s; returns 4 s, at most 18 s. One false `link_down` beside a true one. No overrun |

@@ -81,6 +81,15 @@ FAILURES = {
     "a standby beside it": (lambda: backbone().reroute("A B C", "A X C", FOR_GOOD_S), "A B"),
     "into a diamond": (diamond, "A p"),
     "out of a diamond": (diamond, "p B"),
+    "into a diamond that ends in a loopback": (
+        lambda: diamond().set("B", source=Source.LOOPBACK),
+        "A p",
+    ),
+    "out of a diamond into a loopback": pytest.param(
+        lambda: diamond().set("B", source=Source.LOOPBACK),
+        "p B",
+        marks=pytest.mark.xfail(strict=True, reason="the link before it is named"),
+    ),
     "toward one origin": (lambda: backbone().widen("C e0", 2), "C e0"),
     "amid loss": (lambda: backbone(loss=0.05).widen("A B", 2), "A B"),
 }

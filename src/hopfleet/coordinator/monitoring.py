@@ -12,16 +12,33 @@ from hopfleet.monitor.monitor import Chart, Monitor
 from hopfleet.planner.probing import Prober
 
 REPORT_S = 1.0
+FIRST_REST_S, LONGEST_REST_S = 5.0, 1800.0
 
 log = logging.getLogger(__name__)
 
 
 async def monitor(prober: Prober, job: Job, map_dir: Path, sink: Sink, has_round: bool) -> NoReturn:
-    """`job` has its targets, even between rounds."""
-    began = monotonic()
-    chart = await asyncio.to_thread(Chart, job, map_dir)
-    running = Monitor(prober, chart, await sink.open_events(), has_round)
-    log.info("monitoring map %d after %.1f s", chart.version, monotonic() - began)
+    """`job` has its targets, even between rounds. A monitor that fails is replaced in place, so
+    that its shard goes on."""
+    rest_s, chart = FIRST_REST_S, None
     while True:
-        await sink.report(*running.take())
-        await asyncio.sleep(REPORT_S)
+        began = monotonic()
+        try:
+            chart = chart or await asyncio.to_thread(Chart, job, map_dir)
+            running = Monitor(prober, chart, await sink.open_events(), has_round)
+            log.info("monitoring map %d after %.1f s", chart.version, monotonic() - began)
+            await _report(running, sink)
+        except Exception:
+            log.exception("the monitor has failed, and starts again in %g s", rest_s)
+        await asyncio.sleep(rest_s)
+        rest_s = min(2 * rest_s, LONGEST_REST_S)
+
+
+async def _report(running: Monitor, sink: Sink) -> NoReturn:
+    try:
+        while True:
+            await sink.report(*running.take())
+            await asyncio.sleep(REPORT_S)
+    except Exception as error:
+        running.stop(error)
+        raise

@@ -1,6 +1,6 @@
 """The monitor as its shard sees it."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import partial
 from pathlib import Path
 from typing import NoReturn
@@ -13,6 +13,7 @@ from hopfleet.core.job import Job
 from hopfleet.maps.reader import Map
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import Baseline, FlowHop
+from hopfleet.monitor.containment import ContainedProber
 from hopfleet.monitor.impact import Impact
 from hopfleet.monitor.links import Links
 from hopfleet.monitor.outages import Outages
@@ -36,12 +37,13 @@ class Chart:
 
 
 class Monitor:
-    """It runs on the prober's tasks. `open_events` are those that earlier monitors left open."""
+    """It runs among the host's tasks. `open_events` are those that earlier monitors left open."""
 
     def __init__(
-        self, prober: Prober, chart: Chart, open_events: Iterable[Event], has_round: bool
+        self, host: Prober, chart: Chart, open_events: Iterable[Event], has_round: bool
     ) -> None:
         self._events: list[Event] = []
+        self._prober = prober = ContainedProber(host)
         self._gate = gate = Gate(prober, chart.baseline, has_round)
         asker, samples, emit = Asker(prober, chart.wires), chart.samples, self._emit
         strayed = set[int]()
@@ -60,17 +62,22 @@ class Monitor:
             Kind.REROUTED: reroutes.resume,
             Kind.LATENCY: self._pairs.resume,
         }
-        for event in open_events:
-            resume[event.kind](event)
-        prober.tasks.spawn(self._run())
+        prober.tasks.spawn(self._run([partial(resume[each.kind], each) for each in open_events]))
+
+    def stop(self, error: Exception) -> None:
+        self._prober.tasks.error = error
 
     def take(self) -> tuple[list[Event], list[Reading]]:
-        """What is new since the last call."""
+        """What is new since the last call. Raises the exception that has ended it, if one has."""
+        if error := self._prober.tasks.error:
+            raise error
         events, readings = self._events, list(self._pairs.readings.values())
         self._events, self._pairs.readings = [], {}
         return events, readings
 
-    async def _run(self) -> NoReturn:
+    async def _run(self, resumptions: list[Callable[[], None]]) -> NoReturn:
+        for resume in resumptions:
+            resume()
         ticks = [self._links.sentinels.tick, self._routes.tick, self._pairs.tick]
         while True:
             self._gate.baseline.flows.random.shuffle(ticks)  # so that none starves at a busy router
