@@ -361,6 +361,7 @@ def main() -> None:
     first.add_argument("--port", type=int, default=7400, help="the first of 200")
     first.add_argument("--emulators", type=int, default=4, help="processes on each such machine")
     first.add_argument("--receipts", action="store_true", help="check the first round's")
+    first.add_argument("--monitor", action="store_true", help="and go on after the last round")
     (second := commands.add_parser("run")).set_defaults(act=run)
     second.add_argument("kit", type=Path)
     second.add_argument("place", type=int)
