@@ -1,6 +1,7 @@
 """Probes that rest on one guess may all go astray to one router."""
 
 import numpy as np
+import pytest
 
 from hopfleet.aliases.hosts import Standing
 from hopfleet.core.bookings import shadow
@@ -104,3 +105,21 @@ def test_a_router_that_is_never_heard_keeps_its_budget_though_few_silences_count
     fleet.book((n, 0, 9, 0, 0, 0.0, 0.0, (), ((unheard, -LEAST_SHARE),)) for n in range(1_000))
     fleet.run(5)
     assert len(fleet.slots) > 300 and most_excess([*fleet.slots.values()], 90) < 3
+
+
+@pytest.mark.parametrize("chance", [0.2, 0.35, 0.5, -0.5])
+def test_the_guesses_of_many_short_searches_may_all_come_true_at_one_router(chance):
+    """Each is over before its streams have learned, and wide streams keep only a few routers."""
+    fleet, hub = Fleet(), ROUTERS[-1]
+    for searches in range(10), range(10, 200):
+        for search in searches:
+            streams = tuple(range(6 * search, 6 * search + 6))
+            guess = (ROUTERS[search], 0.5), (hub, chance)
+            probes = range(3 * search, 3 * search + 3)
+            fleet.book([(n, search % 60, 9, 0, 0, 0.0, 0.0, streams, guess) for n in probes])
+            if search < 10:
+                fleet.run(0.5, lambda _: hub, lag_s=0.3)
+        fleet.run(15, lambda _: hub, lag_s=0.3)
+    slots = np.sort(list(fleet.slots.values()))
+    assert len(slots) == 600
+    assert (np.searchsorted(slots, slots + 1) - np.arange(600)).max() <= 58

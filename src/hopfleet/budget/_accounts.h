@@ -15,6 +15,7 @@ enum {
     MOST_NAMED = 16,
     MOST_STREAMS = 6,
     MOST_COUNTED = 8,
+    MOST_CHECKED = 6,
     FEW = 2, /* spans, which lie in the timeline and so cost no further fetch */
     MOST_ENTRIES = 384,
     MOST_MOVES = 4,
@@ -56,6 +57,7 @@ typedef struct {
 typedef struct {
     Timeline line;
     double slot_s, allowance_s, theta, growth, copies;
+    float foreseen, came_true; /* the chances of the latest doubtful probes, and their replies */
     char limited, frail, is_placed, is_shadow, is_trial; /* of a router, like all that follows */
     char is_unsettled, is_adrift;
     unsigned char nearest;                     /* the lowest hop limit that has expired there */
@@ -134,7 +136,8 @@ struct Claim {
     unsigned long long booked_at; /* a Bloom filter of routers */
     double rank, order, not_before, delay_s, arrival, since;
     int vantage, flags, moves, passes;
-    unsigned char hop_limit;
+    unsigned char hop_limit, checked;
+    Chance checks[MOST_CHECKED]; /* its doubtful routers when it was booked */
     Outlook outlook;
 };
 
@@ -145,6 +148,7 @@ typedef struct {
     };
     Interface *interface;
     double stated, named, chance; /* by the planner; as measured, or a precaution; and by streams */
+    double doubtful;              /* that chance before the router's mark-up, unless it is sure */
     double cost_s;
     int tier;
 } Entry;

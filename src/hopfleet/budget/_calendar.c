@@ -13,6 +13,8 @@ static int commit(Claim *claim, const Entries *entries, double arrival, double n
         const Entry *entry = &entries->at[i];
         if (!entry->cost_s) continue;
         if (entry->interface) claim->booked_at |= bloom(entry->account, claim, i);
+        if (entry->doubtful && entry->interface && claim->checked < MOST_CHECKED)
+            claim->checks[claim->checked++] = (Chance){entry->interface, entry->doubtful};
         /* The invariant: every booking has time of its own, right where it arrives. */
         double end = take(entry->line, grain(arrival), entry->cost_s, now);
         if (end > arrival + entry->cost_s + GRAIN_S + 2 * ROUNDING_S) {
@@ -287,6 +289,7 @@ static void settle(Scheduler *sched, Client *client, const Answer *answer, const
         const Outlook *outlook = claim ? &claim->outlook : &forgotten;
         Account *router = interface ? as_sampled(interface->router, outlook) : NULL;
         learn(outlook, router, &entries, now);
+        if (claim) check_chances(claim, router);
         if (router) pay_for(sched, router, claim, entry_of(&entries, router)->chance, now);
         int failed = interface && hear(sched, interface, claim, answer);
         if (claim) count_at_hop(sched, claim->hop_limit, claim, router);

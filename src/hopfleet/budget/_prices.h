@@ -2,6 +2,7 @@
 #include "_streams.h"
 
 #define SURE 0.85
+#define CHECKED_REPLIES 24 /* from which a router's mark-up comes */
 #define ANY_HOP 0
 #define HOP_RESULTS 1500 /* after so many, a hop limit's rate grows with them */
 #define DIVERTED_S 8.0 /* for which a claim may wait on that ground */
@@ -15,6 +16,25 @@ static double cost_s(const Account *a, double chance) {
     double part = !a->theta ? chance : chance > SURE ? 1 : logf(1 + chance * a->growth) / a->theta;
     if (a->is_shadow) part /= a->is_trial ? TRIAL_PART : SHADOW_PART;
     return larger(part * a->slot_s, chance * a->allowance_s) * (1 + a->copies);
+}
+
+/* Streams measure their chances over many routers, and a short one ends before it has learned. So
+ * chances that are right on the whole may be far too low at one router. Its own replies show it. */
+static void mark_up(Entry *entry) {
+    const Account *router = entry->account;
+    if (router->is_shadow || entry->chance > SURE) return;
+    double factor = router->came_true / (router->foreseen + 1);
+    entry->doubtful = entry->chance;
+    entry->chance = smaller(entry->chance * larger(factor, 1), 1);
+}
+
+static void check_chances(const Claim *claim, const Account *answered) {
+    for (const Chance *each = claim->checks; each < claim->checks + claim->checked; each++) {
+        Account *router = each->interface->router;
+        router->foreseen += each->chance, router->came_true += router == answered;
+        double kept = smaller(CHECKED_REPLIES / larger(router->foreseen, router->came_true), 1);
+        router->foreseen *= kept, router->came_true *= kept;
+    }
 }
 
 static int add_gates(Scheduler *sched, const Claim *claim, const Entry *entry, int flags,
@@ -90,6 +110,7 @@ static int price(Scheduler *sched, const Claim *claim, double now, Entries *entr
             add_gates(sched, claim, entry, flags, entries))
             return -1;
         if (flags & ALIAS && flags & ECHO) entry->chance = 0; /* it draws no error there */
+        mark_up(entry);
         if (entry->stated) named_s = larger(named_s, router->slot_s);
         if (router->allowance_s) in_pieces += entry->chance;
         if (router->is_unsettled) unproven += entry->chance;
