@@ -107,6 +107,8 @@ def test_the_same_flow_has_become_slower(tmp_path, flow, expected):
     assert changes(maps, (0, 0)) == [expected] == [history.versions[0].changes]
     text = "\n".join(render.path_history(history, every_path=False))
     assert ("round trip 130.0 ms, now 255.0 ms" in text) == bool(expected)
+    (text,) = render.pair_changes(*pair_changes(*maps, parse_pairs([("v0", prefix(0))])))
+    assert ("round trip 130.0 ms, now 255.0 ms" in text) == bool(expected)
 
 
 def test_one_slow_reply_is_no_change(tmp_path):

@@ -117,9 +117,15 @@ def pair_changes(old: Map, new: Map, pairs: PairList) -> Iterator[answers.PairCh
     is_shared = (vantages != NONE) & (prefixes != NONE) & (old.exact(keys) != NONE)
     is_shared &= np.array([name in old.vantage_ids for name in names], bool)
     verdicts = Comparison(old, new).judge(vantages[is_shared], prefixes[is_shared])
-    found = chain.from_iterable(each.changes() for each in verdicts)
-    changes = (next(found) if shared else [_UNTOLD] for shared in is_shared.tolist())
-    return map(answers.PairChanges, names, prefix_texts(keys), changes)
+    found = chain.from_iterable(
+        zip(each.changes(), each.rtt_ms.T.round(3).tolist(), strict=True) for each in verdicts
+    )
+
+    def answer(vantage: str, prefix: str, shared: bool) -> answers.PairChanges:
+        changes, times = next(found) if shared else ([_UNTOLD], [])
+        return answers.PairChanges(vantage, prefix, changes, *times * ("latency" in changes))
+
+    return map(answer, names, prefix_texts(keys), is_shared.tolist())
 
 
 def _moves(old: Map, new: Map, old_ids: Array, new_ids: Array) -> list[answers.Move]:
