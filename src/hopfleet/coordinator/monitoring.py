@@ -20,7 +20,8 @@ log = logging.getLogger(__name__)
 async def monitor(prober: Prober, job: Job, map_dir: Path, sink: Sink, has_round: bool) -> NoReturn:
     """`job` has its targets, even between rounds. A monitor that fails is replaced in place, so
     that its shard goes on."""
-    rest_s, chart = FIRST_REST_S, None
+    rest_s = FIRST_REST_S
+    chart: Chart | None = None
     while True:
         began = monotonic()
         try:
