@@ -19,6 +19,7 @@ Each entry gives a problem, the options that were tried, and their figures at th
 - [Where a tight router lies](placing-tight-routers.md)
 - [Tight routers among fast ones](tight-routers-among-fast-ones.md)
 - [Probes that rest on one guess](one-guess-one-trial.md)
+- [Each router checks its own chances](each-routers-mark-up.md)
 - [Rejected ideas](rejected/budget.md)
 
 ## Last hops
@@ -28,6 +29,7 @@ Each entry gives a problem, the options that were tried, and their figures at th
 - [The census as arrays, for one reply a prefix](census-as-arrays.md)
 - [One reading of a trace's end, and what it rests on](ends.md)
 - [Loops are read once, and in waves](loops-in-waves.md)
+- [What the census spends, and its longest waits](what-the-census-spends.md)
 - [Rejected ideas](rejected/last-hops.md)
 
 ## Paths and links
@@ -48,6 +50,8 @@ Each entry gives a problem, the options that were tried, and their figures at th
 - [A silence stands where the vantage's own results place it](placing-silences.md)
 - [Optional work gets an allowance](allowances.md)
 - [One test for every link that a path borrows](borrowed-links.md)
+- [Why walks load the hubs](walks-at-hubs.md)
+- [What each of the planner's small steps buys](steps-switched-off.md)
 - [Rejected ideas](rejected/paths-and-links.md)
 
 ## Warm rounds and changes
@@ -79,6 +83,7 @@ Each entry gives a problem, the options that were tried, and their figures at th
 - [A builder that does not hold the results](streaming-builder.md)
 - [A cold and a warm round at full size](a-full-size-pair.md)
 - [Workers on separate machines](workers-on-separate-machines.md)
+- [Three times the job](three-times-the-job.md)
 - [Rejected ideas](rejected/time-and-scale.md)
 
 ## The fleet
@@ -126,6 +131,7 @@ Each entry gives a problem, the options that were tried, and their figures at th
 - [The fleet on separate machines](separate-machines.md)
 - [A round on real processes with wide-area delays](round-over-a-wide-area.md)
 - [A second reading of the changed tests](second-reading-of-changed-tests.md)
+- [Where the suite's time goes](test-time.md)
 - [How to compare with tools that have no budgets](baselines.md)
 - [Against other tools](comparison.md)
 - [Figures of the parts](figures-of-the-parts.md)
