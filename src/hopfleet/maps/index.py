@@ -471,7 +471,8 @@ class Cuts:
 
 @dataclass(frozen=True)
 class Unused:
-    """The links of a bundle that none of a tree's many flows along it took."""
+    """The links of a bundle that none of a tree's many flows along it took. One more tree, after
+    the last prefix, has those that came or went in mid-round."""
 
     key: Array = field(default_factory=_no_rows)  # tree, row of `Bundles`
 

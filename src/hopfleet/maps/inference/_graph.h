@@ -110,6 +110,12 @@ static bool is_cut(const Index *ix, const Graph *graph, Id link, int far) {
     return false;
 }
 
+/* Whether a link serves trees that have not met it. One that came or went in mid-round does not. */
+static bool is_lent(const Growth *g, Id link, int row) {
+    const Index *ix = g->p->ix;
+    return !is_avoided(g, link, row) && !has(&ix->unused_key, ix->prefixes_tree.length, link);
+}
+
 /* Adds one to the last edge's, which are in order but for the spine's. */
 static void name_edge(Graph *graph, Edge *edge, Id address) {
     ROWS(n, edge->addresses)
@@ -144,7 +150,7 @@ static void name_edges_from(const Growth *g, Graph *graph, int place) {
             else if (!keeps_company(ix, link, arcs & ~bit_of(edge->arc), width > SURE_WIDTH))
                 continue;
             else if (for_tree_or_base(p, &ix->unused_key, link)) continue;
-            else if (is_avoided(g, link, edge->row) && !flows_toward_tree(p, address)) continue;
+            else if (!is_lent(g, link, edge->row) && !flows_toward_tree(p, address)) continue;
             if (address != NONE && !is_cut(ix, graph, link, edge->far))
                 name_edge(graph, edge, address);
         }
