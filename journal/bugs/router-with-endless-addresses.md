@@ -27,8 +27,12 @@ refuses more than 50,000 probes toward one prefix, plus 1,000 for each vantage.
 `tests/planner/test_bounds.py`: `test_a_router_whose_address_follows_the_destination`. The tester's
 network now takes 105 to 186 s of virtual time, on four seeds.
 
-At f1495a2 it takes 352 s and 34,000 probes, and on a busy machine's real processes about 7 minutes. The cap holds for each of the three unmerged
+At f1495a2 it took 352 s and 34,000 probes, and on a busy machine's real processes about 7 minutes. The cap held for each of the three unmerged
 addresses of the router before, and a link takes 23 probes to prove. Counting next hops before their proofs gained a tenth, and was dropped.
+
+Now the cap also stops routers that share a next hop with the capped one, and flows that are still under way are not followed.
+On two seeds in virtual time, probes fell from 29,800 and 26,900 to 15,400 and 15,200. On real processes and busy cores, one round each took
+385 s and 30,100 probes before, and 303 s and 21,400 after. The two changes were not measured apart. Neither acts before a router reaches the cap.
 
 ## Cost
 

@@ -44,5 +44,6 @@ def test_a_router_whose_address_follows_the_destination(tmp_path, monkeypatch, o
     monkeypatch.setattr(Routers, "draft", vary)
     result = play(drawing, tmp_path)
     assert result.run.finished
+    assert result.run.counters.probes < 22_000  # not once for each address of the router before
     assert result.ends() == {(end, f"edge{n}", 7) for n in (0, 1) for end in ("dark", "reached")}
     assert result.path(prefix=8).endswith("mid agg1 edge1")

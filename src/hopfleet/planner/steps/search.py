@@ -294,7 +294,9 @@ class Search:
         return lacking - tally.pending
 
     def _around(self, node: Node) -> list[Node]:
-        return [node, *(arc.near for arc in self._tree.ways_in(node))]
+        """It, the routers before it, and any that lead where it does: those may be its aliases."""
+        fars = [arc.far for arc in self._tree.next[node]]
+        return [arc.near for each in (node, *fars) for arc in self._tree.ways_in(each)]
 
     async def _send(self, aimed: _Tally, place: Place) -> None:
         """A new flow."""

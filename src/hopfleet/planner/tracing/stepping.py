@@ -33,6 +33,8 @@ async def step_from(
         reply = await tracer.ask(flow, at, _footprint(tracer, arcs, gaps[0], sure), step)
     tree.refresh()
     is_optional = not is_placed and bool(tree.onward(node))
+    if is_optional and node in tree.destination.endless:
+        return []  # each flow still under way would bring one more link to prove
     is_dear = is_optional and node.price >= constants.DEAR
     if is_optional and reply and at > hop + 1 and (link := _way_in(tree, reply, node, is_dear)):
         return await take(tracer, tree, flow, link, at, step)
