@@ -21,7 +21,7 @@ from hopfleet.lab.audit.endings import Endings
 from hopfleet.lab.audit.history import History
 from hopfleet.lab.audit.paths import audit_paths, judge
 from hopfleet.lab.audit.score import Examples, Ratio
-from hopfleet.lab.emulator import Routers, evolve
+from hopfleet.lab.emulator import Change, Kind, Routers, Transient, evolve
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.routers import TOKEN
 from hopfleet.lab.emulator.tables import Fate, Quirk, Source
@@ -140,6 +140,19 @@ def test_under_churn_a_path_must_have_held_as_a_whole_for_a_minute(chain, at_s, 
     paths = audit_paths(map_, history, [(0, 0)], (), lambda pairs: [route] * len(pairs), examples)
     assert examples.get("wrong paths by cause") == (mistake and [f"1: {mistake}"])
     assert paths.mixed == (mistake == "mixes states")
+
+
+def test_no_second_counts_for_two_states_where_changes_overlap():
+    """The first link's routes change only after the second's."""
+    drawing = Drawing(1).sites("core a mid b edge", targets=1)
+    drawing.reroute("core a mid", "core p mid", 1e6).reroute("mid b edge", "mid q edge", 1e6)
+    network = drawing.network()
+    first, second = network.failures["link"].tolist()
+    plan = Change(Kind.LINK_DOWN, first, 50, Transient.LOOP, 30), Change(Kind.LINK_DOWN, second, 70)
+    routers = Routers(network := replace(network, plan=plan))
+    for sent_s in 0, 200:
+        routers.probe(0, Method.UDP, network.target(0), 1, 1, 1, sent_s)
+    assert [for_s for _, for_s in History(network, routers.counters()).spells(0, 0)] == [70, 0, 130]
 
 
 def test_missed_links_lower_recall(map_dir):

@@ -42,7 +42,7 @@ class History:
         for following in self._turns(vantage, prefix):
             change = self._changes[following - 1]
             yield self._after(applied), max(min(change.at_s, self._ended_s) - since_s, 0)
-            applied, since_s = following, change.at_s
+            applied, since_s = following, max(since_s, change.at_s)  # transients can overlap
         yield self._after(applied), max(self._ended_s - since_s, 0)
 
     def lasting_links(self) -> Table:
