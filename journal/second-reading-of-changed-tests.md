@@ -20,6 +20,16 @@ Two more second readers, both models, read the changes from 852d592 to 47fc6ee. 
 | `faults/`, the build that ignores budgets | It also learns no limits | It tests the checker less finely |
 | `planner/test_links.py`, `test_census.py`, `test_arrivals.py` | A successor may send 1.35 times the probes, for 1.15. A large last hop may take 20 probes a prefix, for 18. A hot last hop's replies are counted, not all probes | Speed pins that followed a fix |
 
+Of the changes from 830ce7f to 613e28c1, a model ran these again in their old form:
+
+| where | change | verdict |
+|---|---|---|
+| `planner/test_census.py`, a large last hop | The router before it may answer 1,473 times, for 10 | Weaker: it answers about 1,340† times, in place of the last hop. The old bounds are back for the two together, and where no prefix is dark |
+| `planner/test_rerouting.py`, a second change | Paths may keep the way from before it | Restored for the three early changes. After the three late ones, all paths keep the old way†, as [repair](repair.md) intends |
+| `maps/test_{branches,false_branches,mended_paths}.py` | Three tests need 7, 5 and 6 repeats of their flows to refute a borrowed link, for 6, 1 and 1. A fourth has another network | Weaker: the old inputs now get a false branch†, which is the price of [one test for all such links](borrowed-links.md). Each now uses the fewest flows that pass |
+| `maps/test_branches.py`, two branches in a row | The vantage was given a reply of its own | Weaker: without it, the path shows [no silent hop](placing-silences.md)† |
+| the audit, a pair with several changes | Where one change came during another's transient, some seconds counted for two states | Fixed. A transient still counts toward the minute of the state that follows it |
+
 ## Weakened, and restored
 
 | where | what was lost | now |

@@ -68,7 +68,7 @@ def test_two_routers_before_a_loopback_are_no_bundle(sketch, tmp_path):
     assert (path_of(map_, 1, 1), path_of(map_, 1, 2)) == ("11 2 30 5", "11 2 30|31 4")
 
 
-@pytest.mark.parametrize(("flows", "path"), [(2, "11 2 30|31 5"), (8, "11 2 30 5")])
+@pytest.mark.parametrize(("flows", "path"), [(4, "11 2 30|31 5"), (7, "11 2 30 5")])
 def test_a_link_that_no_flow_takes_toward_a_router_is_no_parallel_one(
     sketch, tmp_path, flows, path
 ):

@@ -56,9 +56,17 @@ def test_a_large_last_hop_answers_about_once_for_each_prefix_and_its_upstream_fo
     drawing = Drawing().sites(SITE, targets=2_000, fates=fates)
     count = count_right(drawing)
     second_looks = 2_000 * 3 // len(fates)  # at each refusal
-    assert requests_at(count, *drawing.routers("edge0")) < 2_000 + second_looks + 450  # samples
-    assert requests_at(count, *drawing.routers("agg0")) < 2_000 * 14 // len(fates)
+    last, upstream = (requests_at(count, each) for each in drawing.routers("edge0 agg0"))
+    assert last < 2_000 + second_looks + 450  # samples
+    assert upstream < 2_000 * 14 // len(fates)
+    assert last + upstream < 4_110  # about two opinions for each prefix
     assert count.probes < 16.5 * 2_000
+
+
+def test_without_dark_prefixes_its_upstream_hardly_answers_at_all():
+    fates = [Fate.ANSWERS] * 2 + [Fate.UNREACHABLE] * 2 + [Fate.LATE_UNREACHABLE]
+    drawing = Drawing().sites(SITE, targets=2_000, fates=fates)
+    assert requests_at(count_right(drawing), *drawing.routers("agg0")) < 10
 
 
 def test_each_kind_of_ending_is_told_apart():

@@ -106,8 +106,10 @@ def rerouted_twice(tmp_path, searching_s, share):
 
 @pytest.mark.parametrize("share", [0.5, 0.55, 0.6, 0.8, 0.85, 0.9])
 def test_a_second_change_leaves_each_path_whole_too(tmp_path, searching_s, share):
+    """Only a late one may find trees that have had their check."""
     result = play(rerouted_twice(tmp_path, searching_s, share), tmp_path / "map")
-    assert ways(result) <= {"p q", "p x"} and result.score.paths.accuracy.share == 1
+    assert ways(result) <= ({"p x"} if share < 0.8 else {"p q", "p x"})
+    assert result.score.paths.accuracy.share == 1
 
 
 def test_a_change_in_mid_repair_takes_another(tmp_path, searching_s):
