@@ -33,17 +33,41 @@ def test_counters_that_run_side_by_side_stay_apart(routers, size, speed, start, 
             )
             for n in range(routers)
         ]
-        world = World(crowd, seed)
-        addresses = list(world.router)
-        random.shuffle(addresses)
-        for n, router in enumerate(crowd):
-            for address in router.addresses:
-                world.resolver.hint(address, crowd[n - (random.random() < 0.3)].addresses[0])
-        world.add(addresses, over_s=5)
-        world.run()
-        precision, recall = world.score()
+        precision, recall = score_with_false_hints(World(crowd, seed), crowd, random)
         assert precision == 1
         assert recall > 0.3
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_counters_that_equal_budgets_drive_in_step_stay_apart(seed):
+    random = Random(seed)
+    hubs = [Responder(interfaces(n, 40), "counter", random.randrange(50)) for n in "abcdef"]
+    precision, recall = score_with_false_hints(World(hubs, seed, echo_rate=25), hubs, random)
+    assert precision == 1
+    assert recall > 0.5
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_counters_too_fast_to_push_stay_apart(seed):
+    random = Random(seed)
+    crowd = [
+        Responder(interfaces(n, 3), "counter", random.randrange(2000), random.uniform(140, 200))
+        for n in range(20)
+    ]
+    precision, recall = score_with_false_hints(World(crowd, seed), crowd, random)
+    assert precision == 1
+    assert recall > 0.5
+
+
+def score_with_false_hints(world, crowd, random):
+    addresses = list(world.router)
+    random.shuffle(addresses)
+    for n, router in enumerate(crowd):
+        for address in router.addresses:
+            world.resolver.hint(address, crowd[n - (random.random() < 0.3)].addresses[0])
+    world.add(addresses, over_s=5)
+    world.run()
+    return world.score()
 
 
 class Refusing(World):

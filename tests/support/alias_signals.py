@@ -51,7 +51,7 @@ def population(count, seed, start_below=2**32, max_speed=0.0):
 
 
 class World:
-    def __init__(self, routers, seed=0, loss=0.0, path_mtu_s=600.0):
+    def __init__(self, routers, seed=0, loss=0.0, path_mtu_s=600.0, echo_rate=math.inf):
         self.router = {address: router for router in routers for address in router.addresses}
         self.rng, self.loss, self.path_mtu_s = random.Random(seed), loss, path_mtu_s
         self.now = 0.0
@@ -59,6 +59,7 @@ class World:
         self.rows = []
         self.dead = set()  # vantages
         self._told = {}
+        self._echo_s, self._free_at = 1 / echo_rate, {}  # each router's budget, and its next slot
         self._order = itertools.count()
         self.restart()
 
@@ -85,7 +86,16 @@ class World:
             self.after(delay, lambda: self.tasks.resolve(future, result))
 
         self.sent.append((self.now, method, address))
-        self.after(self.rng.uniform(0.15, 0.4), arrive)
+        at = self.now + self.rng.uniform(0.15, 0.4)
+        if self._echo_s and method != Method.UDP:
+            at = max(at, self._free_at.get(router := self.router.get(address), 0))
+            self._free_at[router] = at + self._echo_s
+        self.after(at - self.now, arrive)
+        return future
+
+    def sleep(self, seconds):
+        future = Future()
+        self.after(seconds, lambda: self.tasks.resolve(future, None))
         return future
 
     def answer(self, method, address, vantage, hop_limit):

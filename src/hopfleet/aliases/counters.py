@@ -17,6 +17,7 @@ SLACK = 512
 MAX_IDS = 1024  # of each counter
 NEIGHBOURHOOD = 1 << 16  # ids each way, over which the density of counters is measured
 UNSEEN_COUNTERS = 48  # assumed near any id, so that a round's first tests are no laxer
+RECENT_IDS = 1 << 20  # places in the table of when ids were given
 INTERFACES = 48  # of a large router
 
 # How much likelier a counter is to be the one, given a hint, or an address in the same network.
@@ -130,11 +131,12 @@ class Counters:
         self._ids = np.zeros(0, np.uint32)
         self._networks = np.zeros(0, np.uint64)
         self._motion = np.zeros((5, 0))  # of the last reading: `at`, `answered`; then `Speed`
+        self._given = np.zeros((RECENT_IDS, 2))  # when each id was last given, twice
 
     def add(self, address: Address, vantage: int, first: Reading, last: Reading) -> Counter:
         counter = Counter(0, address, vantage, first, last)
-        counter.count(first)
-        counter.count(last)
+        self._count(counter, first)
+        self._count(counter, last)
         return self.enter(counter)
 
     def records(self) -> dict[Address, SavedCounter]:
@@ -162,8 +164,12 @@ class Counters:
         elif reading.asked >= counter.last.answered:  # the router has restarted
             counter.first = counter.last = reading
             counter.readings, counter.ids = 0, set()
-        counter.count(reading)
+        self._count(counter, reading)
         self._store(counter)
+
+    def givers(self, id: int, since: float) -> int:
+        """How many counters have given us the id since then, up to two."""
+        return int(np.count_nonzero(self._given[id % RECENT_IDS] > since))
 
     def unite(self, a: Counter, b: Counter) -> None:
         kept, gone = sorted((a.root, b.root), key=lambda counter: counter.first.asked)
@@ -247,6 +253,11 @@ class Counters:
         )
         # The nearest few may be this very router's addresses, not yet joined.
         return float(max(below / span, (near - INTERFACES) / (2 * NEIGHBOURHOOD)))
+
+    def _count(self, counter: Counter, reading: Reading) -> None:
+        counter.count(reading)
+        times = self._given[reading.id % RECENT_IDS]
+        times[:] = times[1], reading.answered
 
     def _store(self, counter: Counter) -> None:
         self._ids[counter.row] = counter.last.id

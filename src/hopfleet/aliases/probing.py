@@ -22,6 +22,8 @@ class Prober(Protocol):
     ) -> Awaitable[Result | None]:
         """None when the address is blocked or the vantage has no agent."""
 
+    def sleep(self, seconds: float) -> Awaitable[None]: ...
+
     def vantage_for(self, address: Address) -> int:
         """One that has seen the address, and has an agent if any such does."""
 

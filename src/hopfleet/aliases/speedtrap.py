@@ -6,7 +6,6 @@ confirm one.
 """
 
 import heapq
-import itertools
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 
@@ -27,6 +26,7 @@ MOST_TURN_DOUBT = 0.3
 PUSHES, MOST_PUSHES = 3, 6  # ids drawn at once in a turn
 TURNS_A_SIDE = 3
 SLOW_GAP = 32  # a counter that moves more between two readings cannot be pushed noticeably
+MOST_RESTS, LONGEST_REST_S = 5, 30.0  # of one test, while two counters run in step
 SPOT_CHECKS, LEAST_PASSED = 16, 0.75  # of a predecessor's counters
 
 
@@ -128,32 +128,59 @@ class Speedtrap:
 
         Each turn draws more ids from the other than from the one, so that a counter which merely
         stands at the same value falls ever further behind. One that runs faster could keep up, so
-        the two then change sides.
+        the two then change sides. Where a neighbour may hide in a gap too wide for that, both
+        are asked at once, so that two counters would give the same id.
+
+        Other tests can drive two routers' counters in step, at the pace of their equal budgets.
+        Both then give the same ids. Such a turn proves nothing, and the test waits for calm.
         """
         speed = min(one.root.speed.most, other.root.speed.most)
         if reading is None or not reading.follows(lead, speed):
             return False
         gap = reading.since(lead)
-        doubt = min(1.0, max(gap * self._table.density(reading), LEAST_FIRST_DOUBT))
-        for turn in itertools.count(1):
-            if not one.may_be(other):  # also once another test has joined them
-                break
+        density = self._table.density(reading)
+        doubt = min(1.0, max(gap * density, LEAST_FIRST_DOUBT))
+        turn, rests, asks_both = 1, 0, False
+        while one.may_be(other):  # which ends once another test has joined them, too
             if doubt <= MAX_DOUBT and turn > TURNS_A_SIDE + 1:
                 self._table.unite(one, other)
                 return True
             pushes = min(PUSHES + gap // 2, MOST_PUSHES) if gap < SLOW_GAP else 1
-            drawn = await self._tasks.gather(self._read(other) for _ in range(pushes))
-            pushed = [push for push in drawn if push]
+            asked = [other] * pushes + [one, other] * MOST_PUSHES * asks_both
+            pushed = [push for push in await self._tasks.gather(map(self._read, asked)) if push]
             if not pushed or not all(push.follows(lead, speed) for push in pushed):
                 return False
             last = await self._read(one)
             if last is None or not all(last.follows(push, speed) for push in pushed):
                 return False
-            gap, lead = min(last.since(push) for push in pushed), last
+            gap = min(map(last.since, pushed))
+            wider = max(gap, min(push.since(lead) for push in pushed))
+            if may_hide := wider > max(MOST_PUSHES, LEAST_FIRST_DOUBT / density):
+                gap = wider
+            # If our own probes made the gap, more of them would only widen it.
+            asks_both = may_hide and not self._are_ours(lead)
+            if wider > MOST_PUSHES and not asks_both and self._are_in_step(pushed, lead.asked):
+                if rests == MOST_RESTS:
+                    return False
+                turn_s = last.answered - lead.asked
+                await self._prober.sleep(min(turn_s * 2**rests, LONGEST_REST_S))
+                if (last := await self._read(one)) is None:
+                    return False
+                lead, rests = last, rests + 1
+                continue
             doubt *= min(gap * TURN_DOUBT, MOST_TURN_DOUBT)
+            lead = last
             if turn % TURNS_A_SIDE == 0:
                 one, other, lead = other, one, min(pushed, key=last.since)
+            turn += 1
         return False
+
+    def _are_ours(self, lead: Reading) -> bool:
+        """Whether our own probes drew the next few ids."""
+        return all(self._table.givers(lead.id + n + 1, lead.asked) for n in range(MOST_PUSHES))
+
+    def _are_in_step(self, pushed: list[Reading], since: float) -> bool:
+        return any(self._table.givers(push.id, since) > 1 for push in pushed)
 
     async def _read(self, counter: Counter) -> Reading | None:
         counter.vantage, reading = await self._reread(counter.address, counter.vantage)

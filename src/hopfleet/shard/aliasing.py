@@ -11,6 +11,7 @@ from hopfleet.core.bookings import ECHOED
 from hopfleet.core.findings import Purpose
 from hopfleet.core.job import Job
 from hopfleet.core.probes import MAX_HOP_LIMIT, Method, Outcome, Result
+from hopfleet.core.tasks import Future
 from hopfleet.planner.probing import Flow, Row
 from hopfleet.shard.dispatcher import Dispatcher
 from hopfleet.shard.reports import Advice
@@ -56,6 +57,9 @@ class Aliasing:
         for address, identity in advice.identities.items():
             if address != identity:
                 self._resolver.hint(address, identity)
+
+    def sleep(self, seconds: float) -> Future[None]:
+        return self._prober.sleep(seconds)
 
     def vantage_for(self, address: Address) -> int:
         vantage, lessor = self._seen_by.get(address), self._prober.lessor
