@@ -9,4 +9,4 @@ Now one is enough, if Echoes put both in one place and they give like alias sign
 
 ## Still open
 A warm round of 30,000 prefixes at d8af69cd dropped 3 replies at such a hub, with a peak of 111, nearly all proofs. Its last map had put 12% of the hub's replies into two other routers' identities,
-and neither had the hub as its host. The rule above cannot reach those. Not tried: letting any difference in alias signals vote against a merge, and scaling a warm start by the last round's hottest load.
+and neither had the hub as its host. The rule above cannot reach those. [Unlike replies now count against such merges](hub-merged-into-strangers.md), but that round was not repeated. Not tried: scaling a warm start by the last round's hottest load.

@@ -3,6 +3,7 @@
 from itertools import count, pairwise
 
 import numpy as np
+import pytest
 
 from hopfleet.aliases.hosts import BUSY_REPLIES, EXPLORED_REPLIES, Hosts, Standing
 from hopfleet.aliases.identities import Identities
@@ -33,9 +34,9 @@ class Sketch:
             count(1),
         )
 
-    def hear(self, *addresses, vantages=range(3), hops=9, rtt_s=0.05, replies=20):
+    def hear(self, *addresses, vantages=range(3), hops=9, rtt_s=0.05, replies=20, start=64):
         """Each vantage is a hop further away than the one before."""
-        turn = [(0, a, v, False, rtt_s / 2, 64 - hops - v) for v in vantages for a in addresses]
+        turn = [(0, a, v, False, rtt_s / 2, start - hops - v) for v in vantages for a in addresses]
         self._tell(turn * replies)
 
     def path(self, *addresses):
@@ -244,3 +245,62 @@ def test_a_busy_last_hop_does_not_share_its_slots_with_its_site():
     assert sketch.share(busy, small)
     sketch.hear(busy, replies=EXPLORED_REPLIES)
     assert not sketch.share(busy, small)
+
+
+def two_before_a_loopback():
+    sketch, left, right = Sketch(), end("a", 0, 1), end("b", 0, 1)
+    for each in left, right:
+        sketch.identities.add_step(each, end("c", 0, 1))
+    assert sketch.booked(left)[0] == sketch.booked(right)[0]
+    return sketch, left, right
+
+
+@pytest.mark.parametrize(("start", "is_parted"), [(64, False), (128, True), (255, True)])
+def test_errors_that_start_with_another_hop_limit_undo_a_weak_merge(start, is_parted):
+    sketch, left, right = two_before_a_loopback()
+    sketch.hear(left)
+    sketch.hear(right, hops=12, start=start)
+    assert (sketch.booked(left)[0] != sketch.booked(right)[0]) == is_parted
+
+
+@pytest.mark.parametrize("echoes_first", [True, False])
+@pytest.mark.parametrize("hops", [9, 12, None])
+@pytest.mark.parametrize("signals", [Signals.RANDOM_IDS, Signals.OWN_SOURCE, 0])
+def test_other_echoes_and_other_signals_undo_a_weak_merge_only_together(
+    signals, hops, echoes_first
+):
+    sketch, left, right = two_before_a_loopback()
+    for is_echo in echoes_first, not echoes_first:
+        for address, its_hops, its_signals in (left, 9, Signals.RANDOM_IDS), (right, hops, signals):
+            if not is_echo:
+                sketch.identities.add_signals(address, its_signals, None)
+            elif its_hops:
+                sketch.echo(address, its_hops)
+            is_parted = sketch.booked(left)[0] != sketch.booked(right)[0]
+    assert is_parted == (hops != 9 and signals != Signals.RANDOM_IDS)
+
+
+def test_many_common_successors_outweigh_unlike_replies():
+    sketch, left, right = two_before_a_loopback()
+    for link in range(1, 12):
+        for each in left, right:
+            sketch.identities.add_step(each, end("c", link, 1))
+    sketch.hear(left)
+    sketch.hear(right, start=255)
+    assert sketch.booked(left)[0] == sketch.booked(right)[0]
+
+
+@pytest.mark.parametrize("is_hub_known", [True, False])
+def test_a_stranger_that_forwards_alike_is_a_host_only_if_there_is_no_other(is_hub_known):
+    sketch, (piece, stranger, hub, loopback) = Sketch(), (end(name, 0, 1) for name in "abcd")
+    for address, hops, signals, replies in [
+        (stranger, 12, Signals.RANDOM_IDS, 90),
+        (piece, 9, 0, 2),
+        *[(hub, 9, 0, 50)] * is_hub_known,
+    ]:
+        sketch.echo(address, hops)
+        sketch.hear(address, hops=hops, replies=replies)
+        sketch.identities.add_signals(address, signals, None)
+    for each in piece, stranger:
+        sketch.flow(each, loopback)
+    assert sketch.booked(piece) == [piece, hub if is_hub_known else stranger]

@@ -10,6 +10,7 @@ from math import inf, sqrt
 
 from hopfleet.aliases.graph import Graph, Mark, Node
 from hopfleet.aliases.signals import contradict
+from hopfleet.aliases.traits import are_strangers
 from hopfleet.core.findings import Signals
 
 # A group whose marks weigh n joins another with min(SHARE * n, ROOT * sqrt(n)) of votes.
@@ -35,6 +36,11 @@ class Kin:
     nodes: list[Node]
     listed: Node | None = None  # the first address of an inventory router
     signals: int = 0
+    traits: int = 0
+
+    def is_unlike(self, other: "Kin") -> bool:
+        a, b = self.signals, other.signals
+        return contradict(a, b) or are_strangers(self.traits, other.traits, a, b)
 
 
 @dataclass(slots=True, eq=False)
@@ -43,6 +49,7 @@ class Group:
     marks: dict[Mark, int] = field(default_factory=dict)  # and how many members bear each
     listed: Node | None = None
     signals: int = 0
+    traits: int = 0
     counter: bool = False  # some of its addresses have been shown to share one
     weight: int = 0  # the evidence that it rests on
     reviewed_weight: int = 0
@@ -56,11 +63,16 @@ class Group:
         return [node for kin in self.kins for node in kin.nodes]
 
     def is_unlike(self, other: "Group") -> bool:
-        """Whether their answers to alias probes say that they are two routers."""
-        return contradict(self.signals, other.signals) or (self.counter and other.counter)
+        """Whether their own replies say that they are two routers."""
+        is_contrary = contradict(self.signals, other.signals) or (self.counter and other.counter)
+        return is_contrary or self.is_stranger_to(other)
+
+    def is_stranger_to(self, other: "Group") -> bool:
+        return are_strangers(self.traits, other.traits, self.signals, other.signals)
 
     def describe(self, kin: Kin) -> None:
         self.signals |= kin.signals
+        self.traits |= kin.traits
         self.counter |= len(kin.nodes) > 1 and bool(kin.signals & Signals.COUNTER.value)
         if kin.listed is not None:
             self.listed = kin.listed
@@ -112,7 +124,7 @@ class Groups:
             for mark in self.marks[node]:
                 self.shed(group, mark)
         group.kins.remove(kin)
-        group.listed, group.signals, group.counter = None, 0, False
+        group.listed, group.signals, group.traits, group.counter = None, 0, 0, False
         for other in group.kins:
             group.describe(other)
         self.work += 2 * len(group.kins)

@@ -13,8 +13,9 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from hopfleet.aliases import traits
 from hopfleet.aliases.identities import Identities
-from hopfleet.aliases.positions import Position, Positions
+from hopfleet.aliases.positions import Columns, Position, Positions
 from hopfleet.aliases.steps import Steps
 from hopfleet.core.addresses import BLOCK_BYTES, Address, is_identity
 from hopfleet.core.bookings import ECHOED
@@ -60,8 +61,9 @@ class Hosts:
         self._sure = min(SURE_VANTAGES, vantages)
         self._columns: dict[Address, int] = {}
         self._addresses: list[Address] = []
-        # By column: its replies, those at which it is due, and its identity's at the last look.
-        self._counts = np.zeros((3, 0), np.int64)
+        # By column: its replies, those at which it is due, its identity's at the last look, and
+        # the hop limits that its errors start with.
+        self._counts = np.zeros((4, 0), np.int64)
         self._due: dict[Address, None] = {}
 
     def hear(self, answers: NDArray[np.void]) -> None:
@@ -74,13 +76,27 @@ class Hosts:
         if len(self._addresses) > self._counts.shape[1]:
             self._counts = np.pad(self._counts, ((0, 0), (0, len(self._addresses))))
         columns = np.fromiter(map(self._columns.__getitem__, addresses), np.intp)
-        replies, due_at, _ = self._counts
+        replies, due_at, *_ = self._counts
         is_error, is_timed = answers["id"] != ECHOED, answers["reply_hop_limit"] > 0
         np.add.at(replies, columns[is_error], 1)
         due = columns[replies[columns] >= due_at[columns]].tolist()
-        due += self._positions.record(columns[is_timed], answers[is_timed])
+        timed = columns[is_timed], answers[is_timed]
+        due += self._positions.record(*timed)
         due += self._steps.record(columns[hops := is_error & is_timed], answers["flow_hop"][hops])
         self.revisit(self._addresses[column] for column in due)
+        self._describe(*timed)
+
+    def _describe(self, columns: Columns, answers: NDArray[np.void]) -> None:
+        """Pass on the traits that these replies show."""
+        add, known = self._identities.add_traits, self._counts[3]
+        is_echo, starts = answers["id"] == ECHOED, traits.starts(answers["reply_hop_limit"])
+        echoes = answers[is_echo][["responder", "vantage", "reply_hop_limit"]]
+        for address, landmark, reply_hop_limit in echoes.tolist():
+            add(address, traits.echo(landmark, reply_hop_limit))
+        is_new = ~is_echo & (known[columns] & starts == 0)
+        np.bitwise_or.at(known, columns[is_new], starts[is_new])
+        for column in np.unique(columns[is_new]).tolist():
+            add(self._addresses[column], known.item(column))
 
     def revisit(self, addresses: Iterable[Address]) -> None:
         self._due |= dict.fromkeys(addresses)
@@ -110,7 +126,7 @@ class Hosts:
     def _weigh(self, identity: Address) -> list[int]:
         """Set its next look, and return its columns, the busiest first. The last round's replies
         part none from its host, since the links that came with them are gone."""
-        replies, due_at, weights = self._counts
+        replies, due_at, weights, _ = self._counts
         columns = sorted(self._columns_of(identity), key=replies.item, reverse=True)
         total = sum(map(replies.item, columns))
         earlier = sum([self._remembered.get(self._addresses[each], 0) for each in columns])
@@ -142,8 +158,12 @@ class Hosts:
             if may_lodge and self._counts[0, self._columns_of(other)].sum() >= EXPLORED_REPLIES:
                 continue
             if is_kindred or not (is_explored and self._is_explored(other)):
-                host, is_lodger = other, may_lodge
-                break
+                # A stranger may lead to the same loopback. It serves if there is no other.
+                is_stranger = identities.are_strangers(identity, other)
+                if not (host and is_stranger):
+                    host, is_lodger = other, may_lodge
+                if not is_stranger:
+                    break
         is_whole = is_explored and identities.has_aliases(identity)
         is_placed = is_explored and position.is_comparable and identities.leads_on(identity)
         leads_on = any(map(self._steps.after.get, columns))

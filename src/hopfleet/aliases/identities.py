@@ -12,7 +12,8 @@ from collections.abc import Iterable, Mapping
 
 from hopfleet.aliases.graph import SILENT_LAN, Graph, Mark, Node
 from hopfleet.aliases.groups import Group, Groups, Kin
-from hopfleet.aliases.signals import contradict, differ
+from hopfleet.aliases.signals import differ
+from hopfleet.aliases.traits import PROBED
 from hopfleet.core.addresses import BLOCK_BYTES, Address, is_identity
 from hopfleet.core.findings import Signals
 from hopfleet.core.job import Router
@@ -21,6 +22,7 @@ WORK_PER_CALL = 400_000  # in the units of `Groups.work`: some 60 ms
 REVIEW_GROWTH = 1.3
 FEW_MARKS = 4  # up to which an address may bring its group new marks without being doubted
 FEW_BEARERS = 4  # a mark's other bearers vote again only while it is this rare
+COMPARED_KINS = 16  # of its group, the best known, with an address's new traits
 FEW_PIECES = 8  # identities, in which the one router after an egress may be
 
 # Votes between two addresses.
@@ -93,10 +95,19 @@ class Identities:
         self._kin[node].signals |= int(signals)
         if alias is not None and is_identity(alias):
             self._join(node, self._node(alias))
+        self.add_traits(address, PROBED)
+
+    def add_traits(self, address: Address, traits: int) -> None:
+        if not is_identity(address):
+            return
+        node = self._node(address)
         kin, group = self._kin[node], self._groups.of[node]
-        if contradict(kin.signals, group.signals):
+        kin.traits |= traits
+        if any(map(kin.is_unlike, group.kins[:COMPARED_KINS])):
             self._to_review.add(group.anchor)
         group.describe(kin)
+        if len(group.kins) == 1:  # it may have seemed a stranger to its router
+            self._to_match.add(node)
 
     def remember(self, identities: Mapping[Address, Address]) -> None:
         """Start from what `resolve` returned in an earlier round. New evidence can undo it."""
@@ -185,6 +196,9 @@ class Identities:
         beside = (each for node in one.nodes() for each in self._graph.beside(node))
         return other in map(self._groups.of.__getitem__, beside)
 
+    def are_strangers(self, a: Address, b: Address) -> bool:
+        return self._group(a).is_stranger_to(self._group(b))
+
     def give_signals(self, *addresses: Address) -> bool:
         return all(self._group(address).signals for address in addresses)
 
@@ -251,6 +265,7 @@ class Identities:
             self._to_review.add(large.nodes[0])
         large.nodes += small.nodes
         large.signals |= small.signals
+        large.traits |= small.traits
         group.describe(large)
         for node in small.nodes:
             self._kin[node], groups.of[node] = large, group

@@ -2,6 +2,9 @@
 
 from hopfleet.core.findings import Signals
 
+_COUNTER, _RANDOM = Signals.COUNTER.value, Signals.RANDOM_IDS.value
+_SOURCES = (Signals.COMMON_SOURCE | Signals.OWN_SOURCE).value
+
 
 def contradict(a: int, b: int) -> bool:
     """Whether two sets of addresses behave as one router would not.
@@ -9,11 +12,9 @@ def contradict(a: int, b: int) -> bool:
     Error sources prove nothing: a router may answer from the interface that faces the vantage,
     which is the probed address for some and not for others.
     """
-    counter, random = Signals.COUNTER.value, Signals.RANDOM_IDS.value
-    return {a & (counter | random), b & (counter | random)} == {counter, random}
+    return {a & (_COUNTER | _RANDOM), b & (_COUNTER | _RANDOM)} == {_COUNTER, _RANDOM}
 
 
 def differ(a: int, b: int) -> bool:
     """Whether one gives a kind of signal that the other does not."""
-    sources = (Signals.COMMON_SOURCE | Signals.OWN_SOURCE).value
-    return a & ~sources != b & ~sources or bool(a & sources) != bool(b & sources)
+    return a & ~_SOURCES != b & ~_SOURCES or bool(a & _SOURCES) != bool(b & _SOURCES)
