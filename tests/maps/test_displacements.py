@@ -19,3 +19,17 @@ def test_a_tree_is_not_lent_a_link_that_came_or_went(tmp_path, spine):
     map_ = sketch.build(tmp_path)
     assert set(path_of(map_, 1, 1).split()[2].split("|")) == {"32", "40"}
     assert set(path_of(map_, 1, 2).split()[2].split("|")) == {"31", "32", "40"}
+
+
+@pytest.mark.parametrize(("after_s", "listed"), [(300, {"30"}), (1, {"30", "31"})])
+def test_a_reopened_proof_adds_no_later_route_to_a_finished_tree(tmp_path, after_s, listed):
+    """Within one proof, another answer is a per-packet balancer's."""
+    sketch = Sketch()
+    measure(sketch, 0, [1, 2, 30, 50, 6])
+    measure(sketch, 2, [1, 2, 31, 50, 7])
+    sketch.join(0, 1, [11, 2])
+    sketch.hop(0, 0, 3, 30, step="prove", time=1.7e9)
+    sketch.hop(0, 0, 3, 31, step="prove", time=1.7e9 + after_s)
+    map_ = sketch.build(tmp_path)
+    for vantage in 0, 1:
+        assert set(path_of(map_, vantage, 0).split()[2].strip("!").split("|")) == listed

@@ -19,6 +19,7 @@ from hopfleet.maps.arrays import (
     Array,
     distinct,
     find,
+    hashed,
     in_threads,
     run_starts,
     search,
@@ -31,7 +32,7 @@ from hopfleet.maps.hops import Outdated, flow_hashes, flow_keys
 from hopfleet.maps.labels import Labels, words
 from hopfleet.maps.sightings import AS_TARGET, NO_HOP, Answers, Habits, Sightings, merge, sight
 from hopfleet.maps.spelling import address_column
-from hopfleet.topology import rules
+from hopfleet.topology import outages, rules
 
 # Where replies are being lost, fewer unanswered probes among answers are no sign of a silence.
 LEAST_MISSES, LEAST_MISSED_SHARE = 2, 0.1
@@ -245,6 +246,24 @@ def answers_of(hops: pa.Table, responder: Array, flows: Array) -> Answers:
     )
 
 
+def _moved_repeats(hops: pa.Table, heard: Answers, is_old: Array) -> Array:
+    """The rows of proofs that were taken up again later, on flows that then met only new routers.
+    Their tree may have been finished long before that change, so they bear on no path."""
+    rows = np.flatnonzero(to_numpy(pc.equal(hops["step"], "prove").fill_null(False)) & ~is_old)
+    probe, time = hashed(heard.flow[rows], heard.hop[rows]), to_numpy(hops["time"].fill_null(0))
+    order = np.lexsort((time[rows], heard.responder[rows] == NONE, probe))
+    rows, starts = rows[order], run_starts(probe[order])
+    counts, responder = np.diff(starts, append=len(rows)), heard.responder[rows]
+    began = np.minimum.reduceat(time[rows], starts).repeat(counts)
+    is_late = outages.has_lasted(began, time[rows])
+    is_heard, is_same = (
+        np.logical_or.reduceat(is_late & each, starts)
+        for each in (responder != NONE, responder == responder[starts].repeat(counts))
+    )
+    late, moved = rows[is_late], rows[starts[is_heard & ~is_same]]
+    return np.compress(np.isin(heard.flow[late], heard.flow[moved]), late)
+
+
 def _write_part(
     path: Path,
     part: pa.Table,
@@ -301,12 +320,13 @@ def _write_part(
     error = answered & np.isin(outcome, _ERRORS)
     # A target's own Unreachable comes from a host, unless the target is a router's interface.
     routed = error & (elsewhere | (outcome == Outcome.TIME_EXCEEDED) | (purpose == Purpose.ALIAS))
+    flows = flow_hashes(table)
+    heard = answers_of(table, responder, flows)
     mapping = (purpose == Purpose.MAP) & (prefix != NO_PREFIX)
+    mapping[_moved_repeats(table, heard, is_old)] = False
     mapped = routed & mapping
     current = ~is_old & (prefix != NO_PREFIX)
     mapping &= current
-    flows = flow_hashes(table)
-    heard = answers_of(table, responder, flows)
     # Beside later ones, outdated results would pass for a balancer's or a limit's.
     counts = (purpose != Purpose.SAMPLE) & ~is_old
     sightings, habits = sight(Answers(*(column[counts] for column in heard)))
