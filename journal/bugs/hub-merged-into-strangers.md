@@ -23,6 +23,12 @@ In virtual time, one run each, as before → after. The peak is the highest shar
 | `plain` 501 | 61% → 62% | 0 | 167 → 161 | 98.9% → 98.2% |
 | `operators` 501 | 61% → 60% | 0 | 179 → 190 | 97.4% → 97.2% |
 | `crowded` 501 | 55% → 64% | 0 | 214 → 208 | 99.7% → 99.8% |
+| `plain` 502 | 59% → 64% | 0 | 166 → 167 | 99.2% → 99.1% |
+| its warm round | 54% → 54% | 0 | 116 → 121 | 98.7% → 98.6% |
+| `operators` 502 | 71% → 60% | 0 | 177 → 197 | 94.9% → 96.0% |
+| its warm round | 56% → 65% | 0 | 168 → 250 | 96.3% → 95.5% |
+
+The ten cold rounds took 1% longer in all. All three on `operators` were slower, the warm one by half with as many probes. The cause was not looked for.
 
 ## The same evidence
 
