@@ -215,3 +215,16 @@ def test_an_answer_on_another_branch_leaves_silence_at_the_start(tmp_path):
     assert path_of(sketch.build(tmp_path / "branch"), 0, 0) == "* * 2! 3!"
     sketch.link([8, 2])
     assert path_of(sketch.build(tmp_path / "in the gap"), 0, 0) == "? ? 2! 3!"
+
+
+@pytest.mark.parametrize("is_outdated", [False, True])
+def test_no_link_is_implied_between_answers_from_before_and_after_a_change(tmp_path, is_outdated):
+    """1 and 2 lead to the same two loopbacks, as one router's addresses would."""
+    sketch = traces(Sketch(), *[[1, 3]] * 10)
+    if is_outdated:
+        sketch.add("outdated", 0, next(sketch.ids))
+    traces(sketch, *[[2, 4]] * 10)
+    for path in [1, 3], [2, 4], [1, 5], [1, 6], [2, 5], [2, 6]:
+        sketch.link(path)
+    sketch.link([2, 3], per_packet=True)
+    assert verdicts(sketch, tmp_path)[2, 3, 0] == "per_packet"

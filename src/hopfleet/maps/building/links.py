@@ -55,8 +55,9 @@ def judge(
 
     shortcut = test(links.is_shortcut, likely & ~certain | (gap == 1))
     proven = certain | likely & ~shortcut
+    # A planner's doubt outlasts the results that showed the wavering, if a repair outdates them.
+    open_ = adjacent & ~proven & ~expired & ~is_shaky & (noted | ~(wavers | noted_doubt))
     # Two hops that no planner took for a pair may have been asked long apart, and so are suspect.
-    open_ = adjacent & ~proven & ~expired & ~is_shaky & (noted | ~wavers)
     proven |= test(links.imply, open_, wavers | ~noted)
     # So is a link that was proved by another way into the same router.
     by_router = link_key(router[near], far, gap)
