@@ -176,3 +176,27 @@ def test_a_silence_after_a_shorter_branchs_first_turn_is_not_met(tmp_path):
         sketch.hop(0, 1, hop, responder)
     (route,) = routes(sketch.build(tmp_path), [0], [1])
     assert len(route.hops) == 7 and not route.hops[5].met
+
+
+@pytest.mark.parametrize(
+    ("links", "stands"),
+    [
+        pytest.param([[2, 3]], True, id="another branch"),
+        pytest.param([[2, 3], [9, 5]], True, id="others have a way in"),
+        pytest.param([[2, 3], [2, None, 5]], True, id="a longer way round"),
+        pytest.param([[2, 3], [2, 5]], False, id="it lies inside"),
+        pytest.param([[2, 3], [4, 5]], False, id="a second one lies inside"),
+        pytest.param([], False, id="no way on"),
+    ],
+)
+def test_a_first_silence_stands_beside_routers_that_lead_elsewhere(tmp_path, links, stands):
+    sketch = Sketch()
+    sketch.join(0, 0, [None, None, 5])
+    sketch.onward(0, [5, 6])
+    sketch.add("trees", 0, None)
+    sketch.add("members", 0, 0)
+    for link in [5, 6], *links:
+        sketch.link(link)
+    for toward, responder in (1, 2), (2, 4):
+        sketch.hop(0, toward, 2, responder)
+    assert path_of(sketch.build(tmp_path), 0, 0).startswith("* * 5") == stands

@@ -194,7 +194,7 @@ def _index(
     crossings = pool.submit(spines.crossings, begun, onward)
     passages = compact.passages(found["passages"], links, book)
     approaches = begun.result().approaches
-    spines.mend_first_hops(approaches, tally.replies, links)
+    spines.mend_first_hops(approaches, tally.replies, links, identity)
     find_witnesses(tally.replies, approaches)
     vouching.result()
     seen = tally.seen.copy()

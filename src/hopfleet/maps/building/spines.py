@@ -145,12 +145,14 @@ def beginnings(
     return Beginnings(approaches, _take(joins, joins["address"] != NONE))
 
 
-def mend_first_hops(approaches: ix.Approaches, replies: ix.Replies, links: ix.Links) -> None:
+def mend_first_hops(
+    approaches: ix.Approaches, replies: ix.Replies, links: ix.Links, identity: Array
+) -> None:
     """No link bears out the silence with which a path begins, but the vantage's other probes can
     refute it. All its paths have one first hop, and the hops after that become unknown.
 
-    Past the first hop an answer may be another branch's. It is, if links lead on from that router
-    and none to the address after the silence."""
+    Past the first hop the answers may be another branch's. They are, if links lead on from the
+    nearest, and none from their routers reaches the address after the silence by its hop."""
     rows = np.flatnonzero((approaches.near == NONE) & (ix.high(approaches.key) & 0xFF > 1))
     if not len(rows):
         return
@@ -158,13 +160,22 @@ def mend_first_hops(approaches: ix.Approaches, replies: ix.Replies, links: ix.Li
     early = replies.where(lambda some: ix.hop_of(some.key) < hop.max())
     early = early[replies.outcome(early) == Outcome.TIME_EXCEEDED]
     heard = ix.pair_key(replies.vantage(early), replies.hop(early))
+    routers = ix.pair_key(replies.vantage(early), identity[replies.address[early]])
+    routers = distinct(routers << 8 | replies.hop(early))
+    ways_in = np.sort(ix.pair_key(links.far, np.arange(len(links.far))))
+    owners, ways = rows_under(ways_in, ix.low(approaches.key[rows]))
+    entered = links.take(ix.low(ways_in[ways]))
+    before = ix.pair_key(vantage[owners], identity[entered.near]) << 8
+    too_far = before | np.maximum(hop[owners] - entered.gap, 0)
+    is_inside = routers.searchsorted(too_far) > routers.searchsorted(before)
+
     order = first_rows(heard)
     heard, early = heard[order], early[order]
     nearest = heard.searchsorted(ix.pair_key(vantage, 0 * hop))
     refuted = heard.searchsorted(ix.pair_key(vantage, hop)) > nearest
     first = early[nearest[refuted]]
-    is_branch = (replies.hop(first) > 1) & np.isin(replies.address[first], links.near)
-    refuted[refuted] = ~is_branch | np.isin(ix.low(approaches.key[rows[refuted]]), links.far)
+    refuted[refuted] = (replies.hop(first) == 1) | ~np.isin(replies.address[first], links.near)
+    refuted[owners[is_inside]] = True
     approaches.gap[rows[refuted]] = 0
     second = refuted & (hop == 2)
     approaches.near[rows[second]] = replies.address[early[nearest[second]]]
