@@ -172,6 +172,14 @@ def test_a_wrong_guess_of_a_walk_is_mended():
     assert spine[1:-1] == [*map(address, ["a", "x", "y", "in", "z"])]
 
 
+def test_a_comparison_may_begin_after_a_first_hop_has_left_its_router():
+    block = Block(one_odd(lambda _: "a b z"), Part.INNER)
+    tracer = block.tracer
+    tracer.graph.set_apart(tracer.graph.interface(address("a")))
+    block.comparison = Comparison(tracer, Table(tracer), block.tree, Part.INNER, 200)
+    assert block.strangers() == [ODD]
+
+
 @pytest.mark.parametrize("odd", [lambda _: "a b p q z", lambda _: "a b z", spread])
 def test_another_distance_gives_a_prefix_away(odd):
     assert Block(one_odd(odd), Part.INNER).strangers() == [ODD]

@@ -304,6 +304,7 @@ class Panel:
 
 def _last_network(tree: Tree) -> set[bytes]:
     """That of its last hop, unless the vantages' own routers are numbered from it too."""
+    tree.refresh()
     base = tree.base or tree
     firsts = (
         arcs[0].links[0].far for ingress in base.ingresses if (arcs := base.next.get(ingress.node))
