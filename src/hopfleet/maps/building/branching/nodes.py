@@ -38,6 +38,7 @@ SURE_WAYS_OUT = 6  # in common, beyond which more make two reply sources no sure
 LEAST_ALIASES = 3  # before one set of links, for it to be all that their router has
 
 _ID_HABITS = Signals.COUNTER | Signals.RANDOM_IDS
+_PORT_HABITS = Signals.OWN_SOURCE | Signals.COMMON_SOURCE
 
 
 def find_nodes(index: ix.Index, identity: Array, ends: Array, views: Array) -> Array:
@@ -275,12 +276,15 @@ class _Kinds:
         signals = np.zeros(len(router), np.uint8)
         np.bitwise_or.at(signals, router[index.aliases.address], index.aliases.signals)
         self._habit = (signals & _ID_HABITS)[router]
+        self._refuses = (signals & _PORT_HABITS != 0)[router]
         # Such a router's aliases would have been confirmed.
         is_listed = index.addresses.inventory != NONE
         self.is_whole = is_listed | (np.bincount(router, minlength=len(router)) > 1)[router]
 
     def differ(self, a: Array, b: Array) -> Array:
         contrary = self._habit[a] ^ self._habit[b] == _ID_HABITS
+        # Both answer Echo Requests, so it is no filter that keeps one from refusing a port.
+        contrary |= (self._habit[a] & self._habit[b] != 0) & (self._refuses[a] != self._refuses[b])
         differ: Array = contrary | self.is_whole[a] | self.is_whole[b]
         differ |= self._identity[a] != self._identity[b]
         differ &= self.router[a] != self.router[b]
