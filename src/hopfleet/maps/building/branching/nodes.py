@@ -275,17 +275,25 @@ class _Kinds:
         self.router = router = index.addresses.router
         signals = np.zeros(len(router), np.uint8)
         np.bitwise_or.at(signals, router[index.aliases.address], index.aliases.signals)
-        self._habit = (signals & _ID_HABITS)[router]
-        self._refuses = (signals & _PORT_HABITS != 0)[router]
+        signals = signals[router]
+        self._habit = signals & _ID_HABITS
+        self._refuses = signals & _PORT_HABITS != 0
         # Such a router's aliases would have been confirmed.
         is_listed = index.addresses.inventory != NONE
-        self.is_whole = is_listed | (np.bincount(router, minlength=len(router)) > 1)[router]
+        self._is_whole = is_listed | (np.bincount(router, minlength=len(router)) > 1)[router]
+        # But a common source is missed when a reply is lost, or comes by a way of another length.
+        self._has_source = ~is_listed & (signals & Signals.COMMON_SOURCE != 0)
+        self._lacks_source = ~self._is_whole & (signals & Signals.OWN_SOURCE == 0)
 
     def differ(self, a: Array, b: Array) -> Array:
         contrary = self._habit[a] ^ self._habit[b] == _ID_HABITS
         # Both answer Echo Requests, so it is no filter that keeps one from refusing a port.
-        contrary |= (self._habit[a] & self._habit[b] != 0) & (self._refuses[a] != self._refuses[b])
-        differ: Array = contrary | self.is_whole[a] | self.is_whole[b]
+        by_port = (self._habit[a] & self._habit[b] != 0) & (self._refuses[a] != self._refuses[b])
+        may_be_missed = self._has_source[a] & self._lacks_source[b]
+        may_be_missed |= self._has_source[b] & self._lacks_source[a]
+        may_be_missed &= self._habit[a] == self._habit[b]
+        differ: Array = (by_port | self._is_whole[a] | self._is_whole[b]) & ~may_be_missed
+        differ |= contrary
         differ |= self._identity[a] != self._identity[b]
         differ &= self.router[a] != self.router[b]
         return differ
