@@ -4,10 +4,15 @@ import tracemalloc
 
 import pytest
 
-from hopfleet.core.findings import Ending
+from hopfleet.core.addresses import parse
+from hopfleet.core.findings import Ending, Purpose, Signals
+from hopfleet.core.probes import PORT_UNREACHABLE, Outcome
+from hopfleet.maps.arrays import packed
 from hopfleet.maps.paths import routes
 from tests.maps.test_branches import infer, measure, one_budget, one_router
 from tests.support.maps import Sketch, ip, path_of
+
+REFUSAL = {"purpose": Purpose.ALIAS, "outcome": Outcome.UNREACHABLE, "code": PORT_UNREACHABLE}
 
 
 @pytest.fixture
@@ -223,3 +228,25 @@ def test_a_router_that_uneven_per_packet_branches_hid_from_a_walk_is_put_back(sk
     sketch.join(0, 1, [11, 2])
     hops = path_of(sketch.build(tmp_path), 1, 0).split()
     assert [hop.split("|")[0] for hop in hops] == ["11", "2", "30", "40", "60", "70"]
+
+
+@pytest.mark.parametrize(("signals", "is_one"), [(0, True), (Signals.OWN_SOURCE, False)])
+def test_an_address_whose_common_source_was_missed_is_no_other_router(tmp_path, signals, is_one):
+    sketch = Sketch()
+    measure(sketch, 0, *([1, 2, link, far, 9] for link in (50, 51, 52) for far in (600, 700)))
+    sketch.add("aliases", 51, Signals.COMMON_SOURCE, 50)
+    sketch.hop(0, 0, 64, 50, target=51, **REFUSAL)
+    sketch.add("aliases", 52, signals, None)
+    one_budget(sketch, 50, 51, 52)
+    index = sketch.build(tmp_path).index
+    node = dict(zip(packed(index.addresses.address), index.nodes.node, strict=True))
+    assert node[parse(ip(51))] == node[parse(ip(50))]
+    assert (node[parse(ip(52))] == node[parse(ip(50))]) == is_one
+
+
+@pytest.mark.parametrize(("last", "end"), [(6, "6!"), (7, "7! ?")])
+def test_a_longer_way_that_the_tree_lacks_ends_at_the_last_hop(tmp_path, last, end):
+    sketch = Sketch()
+    sketch.route(0, 0, [1, 2, 6])
+    sketch.probe(0, 0, [1, 2, 30, 31, last], flow=99)
+    assert path_of(sketch.build(tmp_path), 0, 0) == f"1! 2! 6|30! 31! {end}"

@@ -130,7 +130,7 @@ def test_an_earlier_releases_map_serves_as_a_forecast(tmp_path, release):
     network = Network.load(unpack(tmp_path, release) / "network")
     warm = Round(network, network.job(), tmp_path / "warm", previous_map=tmp_path / "map")
     assert steps(warm)["passage"] > 0
-    # Here a router's Echo Reply and its refusal reach one vantage by ways of unequal length.
+    # Here some flows take a long way to the last hop, which a warm round's trees may lack.
     if release == "first" and warm.run.failures() == ["path accuracy"]:
-        pytest.xfail("known issue: one missed alias can add false branches")
+        pytest.xfail("known issue: a tree can lack a long branch")
     assert warm.run.failures() == []

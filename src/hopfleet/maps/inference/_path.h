@@ -52,6 +52,13 @@ static bool goes_on(const Pair *p, const Graph *graph, const Cells *cells, List 
     return false;
 }
 
+static bool ends_at(const Index *ix, List heard, Id address) {
+    int column = furthest_hop(heard) - 1;
+    EACH(met, heard)
+        if (HIGH(met) == column && !are_one_router(ix, LOW(met), address)) return false;
+    return true;
+}
+
 /* Shows what the pair itself measured where the walk knows nothing. */
 static void fill_in(Cells *cells, List heard) {
     if (cells->length && cells->at[cells->length - 1] == UNKNOWN)
@@ -83,8 +90,13 @@ static void keep_one_turn(const Index *ix, Cells *cells) {
 /* Fits the cells to the pair's own replies, up to the `furthest` hop that counts. */
 static void heed(const Pair *p, const Graph *graph, const Results *own, int furthest,
                  bool is_traced, Cells *cells) {
-    if (goes_on(p, graph, cells, own->heard)) append(cells, UNKNOWN);
+    Id last = cells->length ? cells->at[cells->length - 1] : UNKNOWN;
+    bool is_longer = goes_on(p, graph, cells, own->heard);
+    if (is_longer) append(cells, UNKNOWN);
     fill_in(cells, own->heard);
+    /* If the furthest reply is the last router's, the strangers were a longer way to it. */
+    if (is_longer && last >= 0 && ends_at(p->ix, own->heard, last))
+        cut(cells, furthest_hop(own->heard));
     /* A longer way to a listed router is no known flow's, so its reply cannot join the list. Behind
        a per-packet balancer no flow is known, and such replies are the rule. */
     EACH(met, own->heard)
