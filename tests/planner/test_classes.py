@@ -9,6 +9,7 @@ from hopfleet.maps.answers import Share
 from hopfleet.maps.reader import Map
 from hopfleet.maps.traffic import through_router
 from hopfleet.planner import allowance
+from hopfleet.planner.mapping.origin import Origin
 from hopfleet.planner.membership import Comparison, places
 from tests.planner.test_origins import rows
 from tests.planner.test_path_ends import play
@@ -96,3 +97,23 @@ def test_no_loop_leads_a_tail_while_fitter_prefixes_are_still_being_compared(tmp
     result = play(drawing, tmp_path, one_origin=True)
     leaders = [row["tree"] for row in rows(result, "trees")]
     assert result.run.network.prefixes["fate"][leaders].tolist() == [Fate.DARK] * 3
+
+
+def test_a_late_stranger_waits_for_no_fitter_leader(tmp_path, monkeypatch):
+    """Two classes share two last hops, and only the first has prefixes that are fit to lead."""
+    send_away = Origin._send_away
+
+    async def late(origin, *strangers):
+        await origin._tracer.prober.sleep(150)  # until the census is done
+        send_away(origin, *strangers)
+
+    monkeypatch.setattr(Origin, "_send_away", lambda k, *args: k._work.start(late(k, *args)))
+    monkeypatch.setattr(Origin, "_unfitness", lambda _, prefix: 2 * (prefix % 10 >= 8))
+    drawing = Drawing(3)
+    for last_hop in "east", "west":
+        drawing.sites(f"core border a b agg {last_hop} wall#", targets=8)
+        drawing.sites(f"core border x y agg {last_hop} wall#", targets=2)
+    result = play(drawing.set("wall#", silent=True), tmp_path, one_origin=True)
+    assert not result.run.manifest.partial
+    assert result.path(0, 9) == "gw0 up0 core border x y agg east"
+    assert result.path(0, 19) == "gw0 up0 core border x y agg west"

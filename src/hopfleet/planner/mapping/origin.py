@@ -117,6 +117,7 @@ class Origin:
                 self._look_around(sorted(joined))
             await self._tracer.prober.sleep(TICK_S)
         self._is_traced = True
+        self._fit.clear()  # none will come, and nothing would seat a late stranger that waited
         self._take_ends()
         await self._work.finish()
         for recalled in self._recalled.values():
