@@ -160,7 +160,8 @@ class Dispatcher:
         for claim, slot in booked:
             request = self._claimed.pop(claim)
             flow, request.slot = request.flow, slot
-            if is_halted or slot > authority_until - LATEST_SEND_S or self._is_barred(flow):
+            is_stale = is_halted or self._outlook.is_belied(request)
+            if is_stale or slot > authority_until - LATEST_SEND_S or self._is_barred(flow):
                 self._unclaimed.append(request)
                 continue
             if self._is_too_deep(request):

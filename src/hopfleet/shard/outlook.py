@@ -150,8 +150,11 @@ class Outlook:
             precautions += ((trial(way), -1.0),)
         self._asked.add(way)
         # A planner asks again where it was surprised, so other probes are no sample of these.
-        if stranger := self._surprises[0].get(way) or self._surprises[1].get(way):
+        if stranger := self._stranger(way):
             precautions += ((stranger, -EVEN),)
+        request.trusted_way = way if footprint and footprint[0][1] >= EVEN else b""
+        if stranger and self.is_belied(request):
+            request.trusted_way = b""  # this claim allows for it
         if _is_blind_and_far(request) and (met := self._met.get(self.origin(flow))) and met.refuser:
             precautions += ((met.refuser, -met.refused),) if met.refused > FAIR else ()
         refuser, hops = self._refusers.get(flow.prefix, (None, 0))
@@ -178,6 +181,17 @@ class Outlook:
         elif self.dear_refuser(request, least=0):  # it pays only by its chance
             flags |= DEAR
         return precautions + footprint, flags
+
+    def is_belied(self, request: Request) -> bool:
+        """Whether its claim trusts a guess that a reply has refuted while it waited for a slot."""
+        stranger = self._stranger(request.trusted_way)
+        return stranger is not None and not self._names(request, stranger)
+
+    def _stranger(self, way: bytes) -> Address | None:
+        return self._surprises[0].get(way) or self._surprises[1].get(way)
+
+    def _names(self, request: Request, router: Address) -> bool:
+        return any(a and self._gauges.are_one(a, router) for a, _ in request.footprint)
 
     def _past(self, last: tuple[Address, int], doubt: float, is_live: bool) -> Chances:
         """The router may refuse it, or one that is never heard may answer. Both are presumed at
@@ -225,7 +239,7 @@ class Outlook:
 
     def take_reply(self, request: Request, router: Address) -> None:
         """From another router than the first of its footprint."""
-        if not any(a and self._gauges.are_one(a, router) for a, _ in request.footprint):
+        if not self._names(request, router):
             self._surprises[0][_way(request.flow, request.hop_limit)] = router
 
     def take_passage(self, request: Request, is_answered: bool) -> None:

@@ -24,6 +24,7 @@ class Request(Future[Result | None]):
         "slot",
         "step",
         "streams",
+        "trusted_way",
         "wait_s",
     )
     flow: Flow
@@ -34,6 +35,7 @@ class Request(Future[Result | None]):
     streams: Streams
     footprint: Chances
     claim: int  # its latest
+    trusted_way: bytes  # empty, unless that claim rests on a guess that had yet to fail there
     slot: float
     missed_at: float | None  # that on the calendar's clock, once its silence has been told
     is_twin: bool  # its flow had been asked at that hop before
