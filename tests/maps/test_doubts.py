@@ -164,18 +164,20 @@ def test_a_loop_places_no_silence_if_its_first_turn_may_be_nearer(
     assert path_of(sketch.build(tmp_path), 0, 1).split()[5] == shown
 
 
-def test_a_silence_after_a_shorter_branchs_first_turn_is_not_met(tmp_path):
+@pytest.mark.parametrize(("is_known", "length"), [(False, 7), (True, 5)])
+def test_a_silence_after_a_shorter_branchs_first_turn_is_not_met(tmp_path, is_known, length):
     sketch = Sketch()
     sketch.route(1, 0, [1, 2, 30, 31, 4, None, 6])
     sketch.join(0, 0, [1, 2])
-    sketch.link([2, 4])
-    sketch.probe(0, 0, [1, 2, 4, None, 6])
+    if is_known:
+        sketch.link([2, 4])
+        sketch.probe(0, 0, [1, 2, 4, None, 6])
     sketch.add("members", 1, 0)
     sketch.add("ends", 1, Ending.LOOP, 0, 0, 5, 6)
     for hop, responder in (5, 6), (6, None), (7, 6):
         sketch.hop(0, 1, hop, responder)
     (route,) = routes(sketch.build(tmp_path), [0], [1])
-    assert len(route.hops) == 7 and not route.hops[5].met
+    assert len(route.hops) == length and not any(hop.met for hop in route.hops)
 
 
 @pytest.mark.parametrize(

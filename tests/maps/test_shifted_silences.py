@@ -3,8 +3,10 @@ inferred detour that the vantage's flows never take would put it where a router 
 
 import pytest
 
+from hopfleet.core.findings import Ending
 from hopfleet.maps.answers import Hop
 from hopfleet.maps.paths import routes
+from hopfleet.topology.ends import Basis
 from tests.maps.test_branches import measure
 from tests.maps.test_false_branches import graft
 from tests.support.maps import Sketch, path_of
@@ -90,3 +92,12 @@ def test_a_shortcut_that_only_another_tree_takes_places_no_silence(tmp_path, hea
     hops = path_of(sketch.build(tmp_path), 1, 1).split()
     assert {*hops[2].split("|")} == {"20", "30"}
     assert [n for n, hop in enumerate(hops, 1) if hop == "*"] == silent
+
+
+def test_a_loops_later_turn_does_not_make_the_list_follow_a_detour(tmp_path):
+    """By way of 20 and 21, the first turn would be where this flow has its second."""
+    sketch = forked([2, 3, None, 7], [2, 20, 21, 3, None, 7])
+    sketch.add("ends", 1, Ending.LOOP, 0, 1, 5, 7, Basis.AGREED)
+    for hop, address in enumerate([None, 7] * 3, 4):
+        sketch.hop(1, 1, hop, address)
+    assert path_of(sketch.build(tmp_path), 1, 1) == "11 2 3|20 * 7|3"

@@ -1,15 +1,19 @@
 """Loops in which two oddities meet."""
 
+from collections import Counter
+
 import pytest
 
 from hopfleet.core.findings import Ending
 from hopfleet.lab.emulator import SIZES, Routers
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.profiles import Profile
-from hopfleet.lab.emulator.tables import Fate, Hashed, Quirk, Source
+from hopfleet.lab.emulator.tables import Fate, Hashed, PortReply, Quirk, Source
 from hopfleet.topology.ends import Basis
 from tests.planner.test_loop_ends import ends, lone_loops
 from tests.support.census import Count
+
+COMMON = {"echoes": True, "port_reply": PortReply.COMMON}
 
 
 def traced(count):
@@ -126,3 +130,26 @@ def test_a_neighbours_end_does_not_outweigh_another_way_to_the_loops_last_addres
 
     monkeypatch.setattr(Routers, "draft", through_x)
     assert not Count(network).wrong()
+
+
+def test_a_reply_by_a_rare_shortcut_does_not_begin_the_loop(monkeypatch):
+    """A per-packet branch that is two hops shorter takes each flow's first probe to `mid`, and
+    every tenth after it."""
+    drawing = Drawing().sites("core far mid agg edge", 1, 1, [Fate.LOOP])
+    network = drawing.set("far agg", **COMMON).set("agg", source=Source.TO_SOURCE).network()
+    draft, asked = Routers.draft, Counter()
+
+    def short_at_first(self, vantage, method, target, label, ports, hop, sent_s):
+        if (target, hop) == (network.target(0), 5):
+            hop += 2 * (asked[vantage, label] % 10 == 0)
+            asked[vantage, label] += 1
+        return draft(self, vantage, method, target, label, ports, hop, sent_s)
+
+    monkeypatch.setattr(Routers, "draft", short_at_first)
+    assert traced(Count(network)) <= {5, 7}
+
+
+def test_an_address_of_a_wide_per_packet_bundle_is_not_taken_for_the_way_in():
+    drawing = lone_loops().set("agg#", hashed=Hashed.PACKET, source=Source.TO_DESTINATION)
+    count = Count(in_bundles(drawing.set("agg# edge#", **COMMON), 8).network())
+    assert traced(count) == {6}

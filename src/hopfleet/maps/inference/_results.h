@@ -80,6 +80,17 @@ static Columns silences_around(const Pair *p, List heard, bool or_base) {
     return silent;
 }
 
+/* The columns up to the first reply from a loop's last router. Its later turns would also fit a
+   detour. */
+static Columns first_turn(const Index *ix, Id prefix, List heard) {
+    Columns found = ~(Columns)0;
+    Id last = at(&ix->prefixes_last_hop, prefix);
+    if (at(&ix->prefixes_ending, prefix) != LOOP || last < 0) return found;
+    EACH(met, heard)
+        if (node_of(ix, LOW(met)) == node_of(ix, last)) found &= span(0, HIGH(met) + 1);
+    return found;
+}
+
 /* Completes the results, of which the first two have their sightings. The base's replies count only
    from routers that the pair passes. Whatever rests on one of its steps is among its results. */
 static void place_silences(const Pair *p, const Graph *graph, Results results[3]) {
@@ -98,6 +109,8 @@ static void place_silences(const Pair *p, const Graph *graph, Results results[3]
             if (n != BASE || holds(graph->nodes, node_of(ix, LOW(sighting))))
                 push(&shared, sighting);
         results[n].placed |= silences_around(p, n == BASE ? shared : results[n].heard, n == BASE);
+        Columns first = first_turn(ix, toward[n], results[n].heard);
+        results[n].placed &= first, results[n].missed &= first;
     }
 }
 

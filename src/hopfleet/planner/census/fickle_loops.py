@@ -42,11 +42,14 @@ async def read_fickle(
     if len(turn) > 2:
         return turn, WayBack.TORN
     heard = {hop: await sample(asker, trace, hop, members) for hop in (turn[0] - 1, *turn)}
-    hop = turn[0]
-    while hop < turn[0] + constants.LONG_LOOK and members.isdisjoint(heard[hop]):
-        hop += 1
-        heard[hop + 1] = await sample(asker, trace, hop + 1, members)
-    if members.isdisjoint(heard[hop]):
+    for hop in range(turn[0], turn[0] + constants.LONG_LOOK + 1):
+        if hop + 1 not in heard:
+            heard[hop + 1] = await sample(asker, trace, hop + 1, members)
+        suspects = (heard[hop] | heard[hop + 1]) - heard[hop - 1]
+        members = await _with_missed(asker, trace, members, suspects)
+        if members & heard[hop]:
+            break
+    else:
         return turn, WayBack.TORN
     one = min(heard[hop] & members)
     others = heard[hop + 1] & members - {one}
@@ -60,6 +63,19 @@ async def read_fickle(
     other = min(later or others, default=None)
     orders = [_Order(hop, one, other)] * bool(other) + [_Order(hop - 1, other, one)]
     return await _choose(asker, trace, orders, befores, sorted(heard), bool(later) or not other)
+
+
+async def _with_missed(
+    asker: Asker, trace: Trace, members: set[Address], suspects: set[Address]
+) -> set[Address]:
+    """An address of a bundle that no later turn has shown would pass for a way in. So the more
+    addresses a loop has, the longer it is asked for the `suspects`."""
+    for waves in range(2, constants.MOST_NEXT_HOPS):
+        if suspects <= members or waves >= len(members):
+            break
+        for hop in trace.top - 1, trace.top:
+            members = members | await sample(asker, trace, hop, members)
+    return members
 
 
 async def _choose(

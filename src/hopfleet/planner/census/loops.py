@@ -85,8 +85,9 @@ class Loops:
         verdict = await way_back(context, trace, turn)
         before, a = routers.get(hop - 1), routers.get(hop)
         tries = constants.PROBE_TRIES if verdict is WayBack.YES else constants.MOST_TRIES
-        if a and len(await sample(self._asker, trace, hop, {a}, tries) | {a}) > 1:
-            # Behind a per-packet balancer, `a` may have come from another branch than the turn.
+        # Behind a per-packet balancer, `a` and the turn may have come by different branches. Only
+        # the hop whose reply took the rarer one is sure to show it.
+        if await self._varies(trace, hop, tries) or await self._varies(trace, turn[0]):
             members = {router for at, router in routers.items() if at > turn[-1]}
             start = await self._entry(trace, turn[0], len(turn), members)
             return await read_fickle(self._asker, trace, range(start, start + len(turn)), members)
@@ -99,6 +100,11 @@ class Loops:
             await self._router(trace, hop - 2, None, constants.PROBE_TRIES)
             return await self._read(trace, range(hop - 1, hop + 1))
         return turn, WayBack.TORN if is_second is None else verdict
+
+    async def _varies(self, trace: Trace, hop: int, tries: int = constants.PROBE_TRIES) -> bool:
+        if not (router := trace.routers.get(hop)):
+            return False
+        return bool(await sample(self._asker, trace, hop, {router}, tries) - {router})
 
     async def _enters_alike(self, trace: Trace, walked: Trace, turn: range) -> bool:
         """Two prefixes may go round between the same routers, and come in at different ones."""
@@ -148,8 +154,12 @@ class Loops:
             is_fickle = len(await sample(self._asker, trace, trace.top, members)) > 1
         if period == 1:
             period = max(min([len(members), *(gap for gap in gaps if gap > 1)]), 2)
+        # Near the start, a longer branch may still show the way in.
+        far = min(start + constants.LONG_LOOK, trace.top)
+        lasting = {address for address, hop in seen if hop >= far}
         for hop in list(range(trace.top - period + 1, trace.top + 1)) * is_fickle:
-            members |= await sample(self._asker, trace, hop, members)
+            lasting |= await sample(self._asker, trace, hop, members)
+            members |= lasting
         entry = await self._entry(trace, start, period, members if is_fickle else set())
         for hop in range(entry, entry + period):
             await self._in_phase(trace, hop, period)
@@ -158,7 +168,7 @@ class Loops:
             return await self._first_turn(trace, entry - 2)
         if (first := routers.get(entry)) and not (is_fickle or trace.names_router(first)):
             entry += trace.come_back_alike(entry, entry + period) is False  # another hides so too
-        return range(entry, entry + period), members if is_fickle else set()
+        return range(entry, entry + period), lasting if is_fickle else set()
 
     async def _ask_once(self, trace: Trace, hops: range, entry: int, period: int) -> None:
         """In one wave, those that have not been asked. `entry` is a hop in the loop."""
