@@ -28,6 +28,8 @@ Any change redraws the round, so the failing round was replayed with the check s
 
 The first attempt passed the test too, but did little: a way's very first reply counts as a surprise, so it skipped most of the guilty claims.
 
+With 15 other starts of the loop, from 6 to 20 s, neither version dropped a reply. The most tokens in use were 5.0 before, and 4.2 after.
+
 ## Cost
 
 In virtual time, on the shape of `tests/simulator/test_costs.py`, one run each, as before → after.
@@ -38,6 +40,15 @@ In virtual time, on the shape of `tests/simulator/test_costs.py`, one run each, 
 | 702 | 113 → 113 | 49,297 → 48,935 | 1,271 → 1,256 | 0.9% |
 | 703 | 122 → 132 | 64,405 → 63,823 | 1,101 → 1,112 | 2.3% |
 | 704 | 122 → 119 | 51,369 → 51,426 | 1,632 → 1,746 | 1.5% |
+
+On two networks of [hub-merged-into-strangers](hub-merged-into-strangers.md), without a drop:
+
+| network, seed | seconds | probes | hot load | peak | paths right |
+|---|--:|--:|--:|--:|--:|
+| plain 501 | 162 → 171 | 259,268 → 263,533 | 2,616 → 2,698 | 66% → 61% | 98.9% → 99.2% |
+| hubs 1 | 228 → 197 | 639,197 → 649,314 | 4,789 → 4,139 | 67% → 72% | 99.2% → 98.3% |
+
+The change was not measured by itself at full size.
 
 ## What remains
 
