@@ -4,6 +4,8 @@ The checkers in `lab/faults` were written with the system, and may share its bli
 and checkers were written apart from it, as black boxes around `hopfleet map`. They use only the
 emulator, its counters and its truth. 43ca9d0, 9a5cee1, fc8f64b and 686c17c each got a new one. None is in the repository.
 
+**At 654a40c7 and 6b5e185e all five promises held in three small deployed fleets with workers and events (129 faults).**
+
 **At 099cb4a all five promises held in 16 rounds on one machine (280 faults), and 2 maps missed a gate.** They also held in one `meridian` round
 [on separate machines](separate-machines.md#meridian-at-099cb4a), which had to be cancelled in its tail and missed two gates.
 
@@ -15,6 +17,44 @@ emulator, its counters and its truth. 43ca9d0, 9a5cee1, fc8f64b and 686c17c each
 At 686c17c they held in 74 rounds on one machine (1,532 faults) and 12 [on separate machines](separate-machines.md#the-batch-at-686c17c) (154 faults).
 Only one of those networks was `small`. The promises also held at 88fb2f6 (179 rounds, 5,931 faults) and at fc8f64b (163 rounds, 5,256 faults), where 14 and 22 `small` maps missed a gate.
 At df61c2d, promise 2 had been broken in 1 of 76 rounds, which [hosts](hosts.md) answer. At 9a5cee1, all five had held in 102 rounds.
+
+## The batch at 6b5e185e
+
+A model that had written none of the fleet recorded deployed fleets on etcd, each with two workers and four agents. Every node had its own network namespace.
+Three fleets ran at once in real time on three saturated cores, so times are rough. Each replica had a reader, and a webhook's receiver on its loopback. One client followed the stream of events, and one asked for live traces.
+In the first two fleets an operator paused and reloaded the blocklist. After the first map, a link failed or returned every 15 to 30 s.
+
+Faults came one at a time: kills, pauses, and whole, one-way and single-link cuts of replicas, workers, their children and agents, and wiped or old disks. The first fleet also lost its majority six times.
+Early in round 1, every node was restarted in turn, from 613e28c1 to the new code. Those 29 restarts count as faults.
+
+| seed | commit | replicas | prefixes | rate | faults | rounds, s | peak a second | events |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| 600642 | 654a40c7 | 5 | 120 | 100 | 33 | 689, 552 | 51 | 1 |
+| 600644 | 6b5e185e | 3 | 120 | 100 | 53 | 449, 521 | 52 | 2 |
+| 600645 | 6b5e185e | 3 | 40 | 40 | 43 | 478, 445 | 25 | 3 |
+
+Each third round was cancelled, so that every receipt has a map.
+
+| promise | result |
+|---|---|
+| 1 | Each of 323,185 receipts is a row of its own round's map, as many times. |
+| 2 | No overrun or drop in 437,543 probes, by the routers' counters. The replies on the wire stayed under the rate too. No run was void. |
+| 3 | All nine maps list each target once, with a reason or with a last hop that answered its vantage. |
+| 4 | None of 9,351 answers had an older version than one before it. Every file equals the stored map's, and every row matches a probe on the wire in its round. |
+| 5 | The six whole rounds left only blocked targets unfinished. |
+| pause, reload | From 4 s after the command, no probe left, or none went to blocked space. |
+| events | 3,302 listings, the streams and the signed posts had each event once and in order. None was false. |
+| recovery | No node exited or logged an error. All replicas were `up` at most 66 s after a fault. |
+
+The checker noticed all 16 doctored records. One alarm was its own: a path's answer changed within one map, since it lists the events that have touched it.
+All 803 such answers were then rebuilt, byte for byte, from the stored maps and the events.
+
+- **Only 6 of the 37 changes of links became events,** so the evidence on events is thin, and no post was refused. There was no run without faults, so their part in this is unknown.
+- Eight of 25 reloads had not answered after 25 s, and were given up.
+- Two trials of the recorder (75 faults) broke no promise. In one, a reload of further blocks failed, and then all replicas were killed. The fleet rightly [waited for a reload](bugs/restore-with-its-control-store.md), and the recorder now repeats one that fails.
+- Three further fleets were stopped before their first map, unchecked, since the code had changed.
+
+Not covered: the audit's gates, clock faults, full disks, packet loss, and any large job.
 
 ## The batch at 099cb4a
 
