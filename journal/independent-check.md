@@ -52,6 +52,7 @@ All 803 such answers were then rebuilt, byte for byte, from the stored maps and 
 - **Only 6 of the 37 changes of links became events,** so the evidence on events is thin, and no post was refused. There was no run without faults, so their part in this is unknown.
 - Eight of 25 reloads had not answered after 25 s, and were given up.
 - Two trials of the recorder (75 faults) broke no promise. In one, a reload of further blocks failed, and then all replicas were killed. The fleet rightly [waited for a reload](bugs/restore-with-its-control-store.md), and the recorder now repeats one that fails.
+- A short run at 83b6db4b (seed 600647, 60 prefixes, 17 faults, 54,455 receipts) kept all five promises too. No link changed in it, so it says nothing of events.
 - Three further fleets were stopped before their first map, unchecked, since the code had changed.
 
 Not covered: the audit's gates, clock faults, full disks, packet loss, and any large job.
