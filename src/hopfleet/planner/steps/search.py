@@ -58,6 +58,7 @@ class Search:
         self._tracer, self._tree, self._prefixes = tracer, tree, prefixes
         self._tallies: dict[Node, _Tally] = {}
         self._explained = Counter[int]()  # flows of each vantage
+        self._hits_roamed: set[bool] = set()
         self._revisited: set[Node] = set()
         self._judged: set[Arc] = set()
         self._endless = tree.destination.endless
@@ -302,9 +303,12 @@ class Search:
         """A new flow."""
         tracer, (vantage, hop) = self._tracer, place
         # Some go to the target's own address, which may be routed unlike the rest of its prefix.
-        flow = tracer.flow(self._tree, vantage, roam=bool(tracer.random.getrandbits(3)))
+        # Most do, while no other has got through.
+        roam = bool(tracer.random.getrandbits(3)) != (self._hits_roamed == {False})
+        flow = tracer.flow(self._tree, vantage, roam=roam)
         if aimed.at.node in await self._follow(aimed, flow, hop):
             aimed.hits += 1
+            self._hits_roamed.add(roam)
         else:
             aimed.missed += 1
             aimed.waste += sum([self._surcharge(flow, each) for each in flow.results.values()])
