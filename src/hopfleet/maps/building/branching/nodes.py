@@ -18,6 +18,7 @@ from hopfleet.maps.arrays import (
     components,
     distinct,
     find,
+    first_rows,
     hashed,
     neighbours,
     octets,
@@ -27,12 +28,8 @@ from hopfleet.maps.arrays import (
 )
 
 MOST_COMPARED = 4  # of the others before the same address; the rest follow from those
-LEAST_OVERLAP = (
-    3  # vantages that would have seen both of two addresses, were they not reply sources
-)
-LEAST_VIEWERS = (
-    4  # of two addresses together, for them to be reply sources, or all of a smaller fleet
-)
+LEAST_OVERLAP = 3  # vantages that would have seen both addresses, were they not reply sources
+LEAST_VIEWERS = 4  # of two reply sources together; in a smaller fleet all, with that many flows
 LEAST_REPLIES = 12  # to each viewer, of which a balancer would have drawn some from the other
 SURE_WAYS_OUT = 6  # in common, beyond which more make two reply sources no surer
 LEAST_ALIASES = 3  # before one set of links, for it to be all that their router has
@@ -179,6 +176,9 @@ def _reply_sources(
     kept[~kept] = _in_common(way_out, a[~kept], b[~kept]) > 0
     kept[~kept] = _in_common(way_in, a[~kept], b[~kept]) > 1
     kept[kept] = _in_common(views, a[kept], b[kept]) == 0
+    few = kept & (viewers[a] + viewers[b] < LEAST_VIEWERS)
+    few[few] = _in_common(way_out, a[few], b[few]) == 0
+    kept[few] = _flows(index.replies, np.stack([a[few], b[few]])).sum(axis=0) >= LEAST_VIEWERS
     a, b, is_one = a[kept], b[kept], is_one[kept]
     # The budget joins routers on slight signs, so common ways out count for more.
     common = _in_common(way_out, a, b)
@@ -186,6 +186,13 @@ def _reply_sources(
     ranks = *surest, common > 1, is_one, np.ones(len(a), bool)
     sound = _agreeing(router, views, a, b, ranks)
     return a[sound], b[sound]
+
+
+def _flows(replies: ix.Replies, addresses: Array) -> Array:
+    """How many each has answered. A proof's repeats give a balancer no new draw."""
+    some = replies.take(replies.sent_by(addresses.ravel()))
+    rows = first_rows(hashed(some.address, some.key, some.flow))
+    return np.bincount(some.address[rows], minlength=addresses.max(initial=0) + 1)[addresses]
 
 
 def _agreeing(router: Array, views: Array, a: Array, b: Array, ranks: Iterable[Array]) -> Array:
