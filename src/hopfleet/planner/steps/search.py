@@ -299,6 +299,16 @@ class Search:
         fars = [arc.far for arc in self._tree.next[node]]
         return [arc.near for each in (node, *fars) for arc in self._tree.ways_in(each)]
 
+    def _is_endless(self, node: Node) -> bool:
+        """Its ingresses may each be a node, so wide ones around it count together."""
+        onward, wide = self._tree.next, constants.MOST_NEXT_HOPS // 4
+        if width(onward.get(node, [])) <= wide:
+            return False
+        forks = [onward[each] for each in {node, *self._around(node)} if each in onward]
+        arcs = [arc for fork in forks if width(fork) > wide for arc in fork]
+        fars = {(far, arc.between) for arc in arcs for far in arc.interfaces}
+        return len(fars) > constants.MOST_NEXT_HOPS
+
     async def _send(self, aimed: _Tally, place: Place) -> None:
         """A new flow."""
         tracer, (vantage, hop) = self._tracer, place
@@ -369,7 +379,7 @@ class Search:
                     if node not in passed and node in tallies:
                         tallies[node].passed += 1
                     passed.add(node)
-                    if width(self._tree.next.get(node, [])) > constants.MOST_NEXT_HOPS:
+                    if self._is_endless(node):
                         self._endless.add(node)
                 last = tracer.hear(flow, flow.results[hop := max(flow.results)])
                 # A router that loops packets to itself answers at every hop, and makes no link.

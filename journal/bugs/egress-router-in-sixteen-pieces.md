@@ -1,0 +1,9 @@
+# A router in sixteen pieces dropped two replies at full size
+
+Open. In `meridian` 600301 at ce3eb32d, one unlisted router of 80,000 dropped 2 of its 5,721 replies, at a peak of 94 a second.
+
+It answers from its egresses, and gives no Echo Reply, fragment id or Port Unreachable. Each of its 16 addresses in the map had an identity of its own.
+In the 50 s around the drops, 585 of its 938 replies were to the reading of 17 looping prefixes, from 443 vantages. Searches drew 263.
+
+So the calendars were kept, and their sum was too much. Counting unlike replies against a merge ([e001d467](hub-merged-into-strangers.md)) does not bear on it, since nothing was merged.
+Not tried: booking the probes of one origin's loops against one account, whichever address answers.
