@@ -118,3 +118,5 @@ def test_the_walks_on_a_saved_map(network):
 @pytest.mark.longest
 def test_the_walks_on_a_running_fleet(network):
     follow(FIRST_MAP, "tasks/incident.md")
+    printed = "".join(log.read_text() for log in Path().glob("*.log"))
+    assert re.search(r"^Of 3:( \d (as mapped|on another branch)[,.])+$", printed, re.M)
