@@ -7,3 +7,5 @@ In the 50 s around the drops, 585 of its 938 replies were to the reading of 17 l
 
 So the calendars were kept, and their sum was too much. Counting unlike replies against a merge ([e001d467](hub-merged-into-strangers.md)) does not bear on it, since nothing was merged.
 Not tried: booking the probes of one origin's loops against one account, whichever address answers.
+
+The warm round that followed was worse: the same router dropped 89 replies, at a peak of 116, and another of 18 interfaces dropped 5.
