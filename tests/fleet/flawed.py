@@ -18,6 +18,7 @@ from hopfleet.coordinator import chores, leader, loading, machines, replica, sta
 from hopfleet.coordinator.processes import kill
 from hopfleet.coordinator.state import STATE_KEY
 from hopfleet.net import TlsNetwork, wire
+from hopfleet.shard.dispatcher import Dispatcher
 from hopfleet.shard.keeper import Keeper
 
 SLOW_START_S = 10
@@ -145,6 +146,18 @@ def keepers_are_slow_to_start():
         start(*arguments)
 
     Keeper.__init__ = slowly
+
+
+def a_delivery_fails():
+    deliver = Dispatcher.deliver
+
+    def failing(self, vantage, results):
+        if results and TRIGGER.exists():
+            TRIGGER.unlink()
+            raise IndexError
+        deliver(self, vantage, results)
+
+    Dispatcher.deliver = failing
 
 
 def is_a_later_release():

@@ -18,6 +18,7 @@ from tests.fleet.test_map import MAP, SLOW
 from tests.fleet.test_ways_out import short_round
 from tests.support.deployment import Deployment
 from tests.support.etcd import needs_etcd
+from tests.support.rounds import assert_sound
 
 FLAWED = Path(__file__).with_name("flawed.py")
 
@@ -55,6 +56,15 @@ def test_a_command_whose_loaders_die_at_their_end_has_changed_nothing(site, comm
         lambda: fleet.client.trace("v000", addresses.text(site.network.target(0)))
     )
     assert "Round 2 has started" in fleet.round("start")
+
+
+def test_results_that_a_shard_failed_to_take_are_not_confirmed_unwritten(site):
+    fleet = flawed(site, "a", "a_delivery_fails")
+    fleet.restart_agents("--receipts=receipts")
+    (trigger := site.directory / "trigger").touch()
+    fleet.round("start", "--wait")
+    assert not trigger.exists()
+    assert_sound(site, 1)
 
 
 def test_the_schedule_starts_no_round_after_a_pause(site):

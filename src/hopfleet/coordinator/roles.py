@@ -5,8 +5,8 @@ import gc
 import logging
 import math
 from collections import Counter
-from collections.abc import Callable, Coroutine, Iterable
-from contextlib import AsyncExitStack, closing
+from collections.abc import Callable, Coroutine, Iterable, Iterator
+from contextlib import AsyncExitStack, closing, contextmanager
 from functools import partial
 from pathlib import Path
 from time import monotonic, time
@@ -104,6 +104,7 @@ class _Role:
         self.server = Server(self.network)
         self.store = config.store(replica)
         self.held = AsyncExitStack()
+        self._torn: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
     async def start(self, previous: Path | None) -> list[Coroutine[Any, Any, None]]:
         """Recover the planner, answer calls, and return the loops that drive it."""
@@ -130,8 +131,19 @@ class _Role:
         tasks = map(
             asyncio.create_task, (self.mandate.pulse(), self._revise(), self._collect(), *loops)
         )
-        ended, _ = await asyncio.wait(list(tasks), return_when=asyncio.FIRST_COMPLETED)
+        ended, _ = await asyncio.wait([self._torn, *tasks], return_when=asyncio.FIRST_COMPLETED)
         ended.pop().result()
+
+    @contextmanager
+    def updating(self) -> Iterator[None]:
+        """For a call that changes the planner. After half a change it would confirm results that
+        it has not written, or give a slot twice, so nobody hears from it again."""
+        try:
+            yield
+        except Exception as error:
+            self.server.close()
+            self._torn.set_exception(error)
+            raise Unavailable("the planner has failed") from None
 
     def route(self, address: str) -> Route:
         return Route(self.network, address, self.config.addresses)
@@ -225,11 +237,13 @@ class _KeeperRole(_Role):
     def _book(self, post: calls.RoundBooking, _: Peer) -> Slots:
         self.check_round(post.round)
         until = min(self.mandate.authority_until, self._office.tenure.authority_until)
-        return self.planner.book(post.booking, monotonic(), until)
+        with self.updating():
+            return self.planner.book(post.booking, monotonic(), until)
 
     def _advise(self, post: calls.Consultation, _: Peer) -> Advice:
         self.check_round(post.round)
-        return self.planner.exchange(post.report, monotonic())
+        with self.updating():
+            return self.planner.exchange(post.report, monotonic())
 
     def _identities(self, round: int, _: Peer) -> list[RouterLoad]:
         self.check_round(round)
@@ -278,7 +292,8 @@ class _ShardRole(_Role):
         return monotonic() < self.mandate.tenure.held_until
 
     def _receive(self, ask: Ask, send: Callable[[Grant], None]) -> None:
-        self.planner.receive(ask, send, monotonic())
+        with self.updating():
+            self.planner.receive(ask, send, monotonic())
 
     def _done(self, round: int, _: Peer) -> bool:
         self.check_round(round)
