@@ -72,7 +72,7 @@ groups:
       - alert: LinkIsDown
         expr: max(hopfleet_open_events{kind="link_down"}) > 0
         annotations:
-          summary: "{{ $value }} of the latest map's links are down. `hopfleet events` names them."
+          summary: "{{ $value }} links are down. `hopfleet events` names them."
       - alert: WatchedPairIsUnreachable
         expr: max by (vantage, prefix) (hopfleet_pair_reachable) == 0
         for: 3m

@@ -6,15 +6,18 @@ import subprocess
 import sys
 import threading
 import time
+from itertools import islice
+from urllib.error import HTTPError
 from urllib.request import Request, urlopen
 
 import pytest
 from playwright.sync_api import expect
 
+from hopfleet.api import feed
 from hopfleet.client import Client, NotFound, Unavailable
 from hopfleet.core.errors import HopfleetError
 from hopfleet.core.events import Example, Kind
-from hopfleet.events.log import Query
+from hopfleet.events.log import EventLog, LogEntry, Query
 from tests.support.events import change
 from tests.support.maps import ip, prefix
 
@@ -95,6 +98,34 @@ def test_paths_and_health_are_served_while_events_cannot_be(url, fleet):
     assert Client(url).path("v0", prefix(1)).hops
     with urlopen(Request(f"{url}/healthz", headers={"Host": "a.example"})) as response:
         assert response.status == 200
+
+
+def test_a_stream_ends_once_it_cannot_be_kept_current(url, fleet, monkeypatch):
+    async def no_leader(_):
+        raise HopfleetError("no leader")
+
+    with urlopen(f"{url}/v1/events/stream") as stream:
+        assert stream.readline() == b"id: 1\n"
+        fleet.events = no_leader
+        monkeypatch.setattr(feed, "STALE_S", 1.0)
+        assert len(list(islice(stream, 9))) < 9
+    with pytest.raises(HTTPError, match="503"):
+        urlopen(f"{url}/v1/events/stream")
+
+
+def test_a_stream_from_before_a_restore_starts_over(url):
+    with urlopen(f"{url}/v1/events/stream?after=7") as stream:
+        assert stream.readline() == b"id: 1\n"
+
+
+def test_the_page_drops_the_events_of_another_fleet(url, fleet, page):
+    page.goto(url)
+    expect(page.locator("#timeline circle.bad")).to_have_count(1)
+    other = EventLog()
+    other.apply(LogEntry(other.news([change(n, at=NOW, kind=Kind.REROUTED) for n in range(2)])))
+    fleet.log = other
+    expect(page.locator("#timeline circle.warn")).to_have_count(2)
+    expect(page.locator("#timeline circle.bad")).to_have_count(0)
 
 
 def test_the_metrics_have_events_and_watched_pairs(url):

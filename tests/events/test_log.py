@@ -1,3 +1,8 @@
+from itertools import islice
+
+import pytest
+
+from hopfleet.core.events import Kind
 from hopfleet.events import log
 from hopfleet.events.log import EventLog, LogEntry, Query
 from hopfleet.events.reading import read_events
@@ -32,3 +37,34 @@ def test_a_page_goes_by_id_and_by_time():
     assert ids(after=2, limit=2) == [3, 4]
     assert ids(since=103) == [4, 5]
     assert ids(after=99) == []
+
+
+def test_an_event_that_is_older_than_its_subjects_last_is_not_saved():
+    kept = filled(1)
+    kept.apply(LogEntry(kept.news([change(0, "", at=200)])))
+    assert not kept.news([change(0, at=101)])
+    assert kept.news([change(0, at=201)])
+
+
+def test_a_monitor_is_told_all_of_what_is_open_or_has_changed_lately():
+    kept = filled(3)
+    kept.apply(LogEntry(kept.news([change(0, "", at=200), change(1, "", at=300)])))
+    assert [each.id for each in kept.history(250)] == [2, 3, 5]
+
+
+def test_a_new_map_ends_no_outage():
+    kept = filled(1)
+    kept.apply(LogEntry(kept.news([change("route", "by x", at=100, kind=Kind.REROUTED)])))
+    counts = [len(kept.standing(mapped_at)) for mapped_at in (50, 150, 150 + log.FOR_GOOD_S)]
+    assert counts == [2, 1, 0]
+
+
+@pytest.mark.parametrize("since_restore", [1, 3, 5])
+def test_a_reader_misses_nothing_across_a_restore(since_restore):
+    kept, warnings = filled(5), []
+    read = read_events(lambda query, _: kept.page(query), Query(), warn=warnings.append)
+    assert len(list(islice(read, 5))) == 5
+    kept = filled(2)
+    kept.apply(LogEntry(kept.news([change(-n - 1, at=500) for n in range(since_restore)])))
+    assert list(read) == kept.events[2:]
+    assert "put back to a backup" in warnings[0]

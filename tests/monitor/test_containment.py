@@ -47,7 +47,7 @@ def test_its_shard_finishes_the_round(run, monkeypatch):
 def test_another_takes_its_place(run, part, monkeypatch, caplog):
     watch, sink = Watch(run.network, run.job, run.map_dir), AsyncMock()
     watch.monitor.stop(RuntimeError("the test runs its own"))
-    prober, sink.open_events.return_value = watch.fleet.shards[0].holder.shard.prober, []
+    prober, sink.history.return_value = watch.fleet.shards[0].holder.shard.prober, []
     parts = {
         "reading": (Chart, "__init__"),
         "probing": (Sentinels, "tick"),

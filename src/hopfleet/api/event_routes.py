@@ -57,12 +57,14 @@ async def event_stream(call: Call, after: After = 0) -> web.StreamResponse:
         after = int(call.request.headers.get("Last-Event-ID") or after)
     except ValueError:
         raise InputError("Last-Event-ID is not an event's id") from None
+    if (await call.feed.page(Query(limit=0))).latest < after:
+        after = 0  # the fleet was put back to a backup, so any of its events may be new
     headers = {"Content-Type": "text/event-stream", "X-Accel-Buffering": "no"}  # for nginx
     response, end = web.StreamResponse(headers=headers), time.monotonic() + STREAM_S
     async with call.feed.seat():
         with suppress(ConnectionError):
             await response.prepare(call.request)
-            while call.request.method == "GET" and time.monotonic() < end:
+            while call.request.method == "GET" and time.monotonic() < end and call.feed.is_current:
                 news = [each for each in await call.feed.known() if each.id > after]
                 await response.write(b"".join(map(_message, news)) or b":\n\n")
                 after = news[-1].id if news else after

@@ -10,9 +10,11 @@ from hopfleet.api.backend import Backend
 from hopfleet.core.errors import HopfleetError
 from hopfleet.core.events import Event
 from hopfleet.events.log import MAX_KEPT, Page, Query
+from hopfleet.events.reading import sequel
 
 FRESH_S = 0.5  # also the longest that a path waits for the copy
 ASK_S = 10.0
+STALE_S = 15.0  # outlasts a change of leader
 MAX_WAITING = 256
 
 
@@ -21,8 +23,12 @@ class Feed:
         self._backend = backend
         self._events: deque[Event] = deque(maxlen=MAX_KEPT)
         self._asking: asyncio.Task[None] | None = None
-        self._asked_at = -math.inf
+        self._asked_at = self._answered_at = -math.inf
         self._room = asyncio.Semaphore(MAX_WAITING)
+
+    @property
+    def is_current(self) -> bool:
+        return time.monotonic() < self._answered_at + STALE_S
 
     async def known(self) -> list[Event]:
         """While the fleet has no leader, those that were known before."""
@@ -36,6 +42,7 @@ class Feed:
     async def page(self, query: Query) -> Page:
         """From the leader itself. Whoever sees an event there will look for it on a path next."""
         page = await self._backend.events(query)
+        self._answered_at = time.monotonic()
         if page.latest != self._last:
             self._asked_at = -math.inf
         return page
@@ -61,9 +68,12 @@ class Feed:
         with suppress(HopfleetError, OSError):
             async with asyncio.timeout(ASK_S):
                 while True:
-                    page = await self._backend.events(Query(last := self._last))
-                    self._events += page.events
-                    if page.latest < last:  # the fleet was put back to a backup
+                    page = await self._backend.events(Query(self._last - 1))
+                    news = sequel(page, self._events[-1]) if self._events else page.events
+                    if news is None:
                         self._events.clear()
-                    elif not page.events:
+                    elif news:
+                        self._events += news
+                    else:
+                        self._answered_at = time.monotonic()
                         return

@@ -67,7 +67,10 @@ def _events(seen: Monitoring) -> Iterator[Metric]:
     yield totals
     still_open = {str(kind): seen.open.get(kind, 0) for kind in Kind}
     yield _family(
-        "open_events", "Changes since the latest map that still hold.", "kind", still_open
+        "open_events",
+        "Outages that still hold, and other changes since the map.",
+        "kind",
+        still_open,
     )
     yield _gauge("monitor_silent_seconds", "Since the monitor last reported.", seen.silent_s)
     yield _gauge("webhook_waiting_events", "Events that the webhook has yet to take.", seen.backlog)

@@ -1,6 +1,6 @@
 """The remote calls that replicas, workers, shards and the keeper answer, apart from the stores'."""
 
-from typing import Annotated, cast
+from typing import Annotated, Any, cast
 
 import msgspec
 
@@ -11,6 +11,7 @@ from hopfleet.core.access import Entry
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import Booking, Slots
 from hopfleet.core.directory import Directory
+from hopfleet.core.events import Event, Reading
 from hopfleet.core.history import Memory
 from hopfleet.core.job import Copy
 from hopfleet.core.orders import Command, Obeyed, Order
@@ -22,6 +23,7 @@ from hopfleet.shard.reports import Advice, Report
 
 MAX_NEWS_BYTES = 256 << 20
 MAX_LISTING_BYTES = 256 << 20
+MAX_EVENTS_BYTES = 64 << 20
 
 _STAFF = Role.COORDINATOR, Role.OPERATOR
 _ROUTED = *PLANNERS, Role.OPERATOR
@@ -106,6 +108,21 @@ class ShardReport(msgspec.Struct):
     shard: ShardStatus
     vantages: list[str]
     share: float
+    unwatched_s: float = 0.0  # since its monitor last reported, if it should have one
+
+
+class Office(msgspec.Struct, frozen=True):
+    """The tenure of the shard that a monitor runs in."""
+
+    round: int
+    role: str
+    epoch: int
+
+
+class Observed(msgspec.Struct):
+    events: list[Event]  # MAX_PAGE at most
+    readings: list[Reading]
+    office: Office | None = None
 
 
 # Replicas. Only the leader takes a command.
@@ -133,6 +150,12 @@ TAKE_INPUTS = Method("replica.take_inputs", type(None), bool)  # whether a shard
 CREW = Method("replica.crew", type(None), list[WorkerReport])
 JOIN = Method("replica.join", Joining, bool, callers={Role.WORKER})  # whether it is reached
 
+# The leader, for a monitor.
+_MONITORS: dict[str, Any] = {"callers": PLANNERS, "max_bytes": MAX_EVENTS_BYTES}
+REPORT = Method("events.report", Observed, type(None), **_MONITORS)
+OPEN = Method("events.open", type(None), list[Event], **_MONITORS)
+HISTORY = Method("events.history", float, list[Event], **_MONITORS)
+
 # Workers.
 BRIEF = Method("worker.brief", Briefing, WorkerReport)
 OFFER = Method("worker.offer", Offer, type(None))
@@ -151,4 +174,5 @@ SHARD_IDENTITIES = Method(
 )
 TRACE = Method("shard.trace", Trace, list[Result])
 
-FOR_WORKERS = BOOK, CONSULT, SHARD_IDENTITIES  # all that a replica passes on for one
+# All that a replica passes on for one.
+FOR_WORKERS = BOOK, CONSULT, SHARD_IDENTITIES, REPORT, OPEN, HISTORY

@@ -8,14 +8,16 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 from typing import NoReturn
 
-from hopfleet.coordinator import reporting
+from hopfleet.control.tenure import holders
+from hopfleet.coordinator import calls, reporting
 from hopfleet.coordinator.config import Config
+from hopfleet.coordinator.state import read_state
 from hopfleet.coordinator.view import View
 from hopfleet.core.errors import HopfleetError
 from hopfleet.core.events import Event, Monitoring, Reading
 from hopfleet.events.log import MAX_PAGE, EventLog, LogEntry, Page, Query, encoded
 from hopfleet.events.render import headline
-from hopfleet.net import Server, Unavailable
+from hopfleet.net import Peer, Server, Unavailable
 from hopfleet.store.chain import Chain
 from hopfleet.store.transfer import together
 
@@ -58,13 +60,17 @@ class EventWriter:
         if events:
             await self._save(LogEntry(events))
 
+    async def history(self, since: float) -> list[Event]:
+        """With all that was reported before."""
+        await self._save(LogEntry())
+        return self.saved.history(since)
+
     def page(self, query: Query) -> Page:
         page = self.saved.page(query)
         page.monitoring = time.monotonic() < self._heard_at + SILENT_S
         return page
 
-    def monitoring(self, since: float) -> Monitoring:
-        """What was open before `since` has gone into a map, and is no longer news."""
+    def monitoring(self, mapped_at: float) -> Monitoring:
         now, saved = time.monotonic(), self.saved
         self._readings = {
             k: last for k, last in self._readings.items() if now < last[0] + READING_S
@@ -72,7 +78,7 @@ class EventWriter:
         return Monitoring(
             silent_s=now - self._heard_at,
             totals=saved.totals,
-            open=Counter(each.kind for each in saved.open.values() if each.confirmed >= since),
+            open=Counter(each.kind for each in saved.standing(mapped_at)),
             readings=[reading for _, reading in self._readings.values()],
             backlog=saved.backlog if self._config.webhook else 0,
             dropped=saved.dropped,
@@ -99,7 +105,8 @@ class EventWriter:
         while True:
             record, done = await self._waiting.get()
             try:
-                await self._append(record)
+                if record != LogEntry():
+                    await self._append(record)
                 if not done.done():
                     done.set_result(None)
             finally:
@@ -143,6 +150,13 @@ class EventWriter:
                 wait_s = LEAST_RETRY_S
 
 
+async def _is_held(view: View, office: calls.Office) -> bool:
+    """By the control store itself, since the view may lag."""
+    state, held = await asyncio.gather(read_state(view.control), holders(view.control))
+    duty, holder = state.duty, held.get(office.role)
+    return bool(duty and holder and (duty.round, holder.epoch) == (office.round, office.epoch))
+
+
 def mount_events(server: Server, view: View, writer: Callable[[], EventWriter | None]) -> None:
     def mapped_at() -> float:
         return view.state.manifest.started if view.state.manifest else 0.0
@@ -152,7 +166,21 @@ def mount_events(server: Server, view: View, writer: Callable[[], EventWriter | 
             return found
         raise Unavailable("the fleet's leader is changing")
 
-    server.handle(reporting.REPORT, lambda new, _: ready().report(new.events, new.readings))
-    server.handle(reporting.OPEN, lambda *_: list(ready().saved.open.values()))
+    # A report that was found in order is saved before its sender's successor reads the history.
+    turn = asyncio.Lock()
+
+    async def take(report: calls.Observed, _: Peer) -> None:
+        async with turn:
+            if report.office and not await _is_held(view, report.office):
+                raise Unavailable("this monitor is not in office")
+            await ready().report(report.events, report.readings)
+
+    async def tell(since: float, _: Peer) -> list[Event]:
+        async with turn:
+            return await ready().history(since)
+
+    server.handle(calls.REPORT, take)
+    server.handle(calls.HISTORY, tell)
+    server.handle(calls.OPEN, lambda *_: list(ready().saved.open.values()))
     server.handle(reporting.READ, lambda query, _: ready().page(query))
     server.handle(reporting.MONITORING, lambda *_: ready().monitoring(mapped_at()))

@@ -12,7 +12,7 @@ from hopfleet.monitor.monitor import Chart, Monitor
 from hopfleet.planner.probing import Prober
 
 REPORT_S = 1.0
-FIRST_REST_S, LONGEST_REST_S = 5.0, 1800.0
+FIRST_REST_S, LONGEST_REST_S = 5.0, 60.0
 
 log = logging.getLogger(__name__)
 
@@ -26,8 +26,8 @@ async def monitor(prober: Prober, job: Job, map_dir: Path, sink: Sink, has_round
         began = monotonic()
         try:
             chart = chart or await asyncio.to_thread(Chart, job, map_dir)
-            running = Monitor(prober, chart, await sink.open_events(), has_round)
-            log.info("monitoring map %d after %.1f s", chart.version, monotonic() - began)
+            running = Monitor(prober, chart, await sink.history(chart.manifest.started), has_round)
+            log.info("monitoring map %d after %.1f s", chart.manifest.version, monotonic() - began)
             await _report(running, sink)
         except Exception:
             log.exception("the monitor has failed, and starts again in %g s", rest_s)

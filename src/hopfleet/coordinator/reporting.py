@@ -1,33 +1,25 @@
 """The calls by which monitors hand events to the leader, and the API reads them."""
 
 import asyncio
+import time
 from collections.abc import Sequence
 from contextlib import suppress
 
-import msgspec
-
+from hopfleet.coordinator.calls import HISTORY, MAX_EVENTS_BYTES, REPORT, Observed, Office
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.state import LEADER
 from hopfleet.coordinator.view import View
 from hopfleet.core.events import Event, Monitoring, Reading
 from hopfleet.events.log import MAX_PAGE, Page, Query
-from hopfleet.net import PLANNERS, Method, Unavailable
+from hopfleet.net import Method, Unavailable
 from hopfleet.net.wire import Reply, Request
 
-MAX_BYTES = 64 << 20
 CALL_S = 3.0
 RETRY_S = 0.2
 
 
-class Report(msgspec.Struct):
-    events: list[Event]  # MAX_PAGE at most
-    readings: list[Reading]
-
-
-REPORT = Method("events.report", Report, type(None), callers=PLANNERS, max_bytes=MAX_BYTES)
-OPEN = Method("events.open", type(None), list[Event], callers=PLANNERS, max_bytes=MAX_BYTES)
-READ = Method("events.read", Query, Page, max_bytes=MAX_BYTES)
-MONITORING = Method("events.monitoring", type(None), Monitoring, max_bytes=MAX_BYTES)
+READ = Method("events.read", Query, Page, max_bytes=MAX_EVENTS_BYTES)
+MONITORING = Method("events.monitoring", type(None), Monitoring, max_bytes=MAX_EVENTS_BYTES)
 
 
 async def ask_leader(view: View, method: Method[Request, Reply], request: Request) -> Reply:
@@ -41,16 +33,24 @@ async def ask_leader(view: View, method: Method[Request, Reply], request: Reques
 class FleetSink:
     """A `Sink` for any process of the fleet."""
 
-    def __init__(self, config: Config, replica: str) -> None:
-        self._view = View(config, replica)
+    def __init__(self, config: Config, replica: str, office: Office | None = None) -> None:
+        self._view, self._office = View(config, replica), office
+        self._reported_at = time.monotonic()
 
-    async def open_events(self) -> list[Event]:
-        return await self._insist(OPEN, None)
+    @property
+    def silent_s(self) -> float:
+        return time.monotonic() - self._reported_at
+
+    async def history(self, since: float) -> list[Event]:
+        return await self._insist(HISTORY, since)
 
     async def report(self, events: Sequence[Event], readings: Sequence[Reading] = ()) -> None:
         for start in range(0, len(events) or 1, MAX_PAGE):
             some = list(events[start : start + MAX_PAGE])
-            await self._insist(REPORT, Report(some, [] if start else list(readings)))
+            await self._insist(
+                REPORT, Observed(some, [] if start else list(readings), self._office)
+            )
+        self._reported_at = time.monotonic()
 
     async def _insist(self, method: Method[Request, Reply], request: Request) -> Reply:
         while True:

@@ -265,6 +265,7 @@ class _KeeperRole(_Role):
 class _ShardRole(_Role):
     planner: Shard
     _lapsed_at = -math.inf  # when it was last out of office, and so heard no agent
+    _sink: FleetSink | None = None
 
     async def start(self, previous: Path | None) -> list[Coroutine[Any, Any, None]]:
         duty, index, epoch = self.duty, self.place - 1, self.mandate.tenure.epoch
@@ -282,10 +283,13 @@ class _ShardRole(_Role):
         self.server.handle(calls.SHARD_IDENTITIES, self._identities)
         self.server.handle(calls.TRACE, self._trace)
         loops = [self._plan(), self._save(), self._call(self._book), self._call(self._consult)]
-        if previous and self.monitors(self.job):
+        if self.mandate.state.manifest and self.monitors(self.job):
+            office = calls.Office(duty.round, self.vacancy.role, epoch)
+            self._sink = FleetSink(self.config, self.replica, office)
+        if previous and self._sink:
             job = await saved_job(self.store, duty.round % STANDBY) if duty.standby else self.job
-            sink = FleetSink(self.config, self.replica)
-            loops.append(monitor(self.planner.prober, job, previous, sink, not duty.standby))
+            prober, has_round = self.planner.prober, not duty.standby
+            loops.append(monitor(prober, job, previous, self._sink, has_round))
         return [*loops]
 
     def _is_in_office(self) -> bool:
@@ -304,7 +308,8 @@ class _ShardRole(_Role):
         names = [vantage.name for vantage in self.job.vantages]
         status = self.planner.status(monotonic())
         status.counters |= self._waits
-        return calls.ShardReport(status, names, self.job.settings.share)
+        unwatched_s = self._sink.silent_s if self._sink else 0.0
+        return calls.ShardReport(status, names, self.job.settings.share, unwatched_s)
 
     async def _identities(self, round: int, _: Peer) -> list[RouterLoad]:
         if self.place > 1:

@@ -24,6 +24,7 @@ MAX_HOTTEST = 50
 STATUS_TIMEOUT_S = 2.0
 RECORD_S = 3.0  # for the leader to note a map that the result store has
 LISTING_TIMEOUT_S = 20.0
+UNWATCHED_S = 90.0  # longer than a monitor takes to read a full-size map
 
 _DOWN = calls.Health("down")
 
@@ -115,7 +116,10 @@ async def gather_status(view: View) -> FleetStatus:
         round=round_status(state, shards, view.tallies, now, every_s),
         next_round=state.next_start(every_s) or None,
         paused=state.paused,
-        problem=_problem(state, config.replicas, healths) or flapping(shards) or _unfit(crew),
+        problem=_problem(state, config.replicas, healths)
+        or flapping(shards)
+        or _unfit(crew)
+        or _unwatched(state, reports),
         share=reports[0].share if reports else config.job.share,
         agents=[
             AgentStatus(name, name in alive, name in deaf, name in blind, releases.get(name))
@@ -155,6 +159,13 @@ def _problem(
     stuck = None if state.round and state.round.unbuilt else state.stuck
     lesser = "; ".join(filter(None, [stuck or state.outage, *troubles, *cuts]))
     return state.problem or lack_of_room(replicas, healths) or lesser or None
+
+
+def _unwatched(state: State, reports: Sequence[calls.ShardReport]) -> str | None:
+    silent_s = max((each.unwatched_s for each in reports), default=0.0)
+    if state.paused or silent_s < UNWATCHED_S:
+        return None
+    return f"nothing has monitored the network for {silent_s:.0f} s, so a failure raises no event"
 
 
 def _unfit(crew: Sequence[calls.WorkerReport]) -> str | None:

@@ -44,7 +44,7 @@ class Event(msgspec.Struct, frozen=True, kw_only=True):
 
     id: int = 0  # given when it is saved
     kind: Kind
-    # An event is saved only if it gives its subject a new state, so a successor repeats none.
+    # An event is saved only if it `follows` its subject's last.
     subject: str  # such as "link A B", for both its failure and its return
     state: str  # such as "down"; empty once the subject is as it was, which closes the last event
     last_normal: float
@@ -67,6 +67,21 @@ class Event(msgspec.Struct, frozen=True, kw_only=True):
     rtt_after_ms: float | None = None
     flapping: bool = False  # its further changes are held back until it has settled
 
+    @property
+    def is_outage(self) -> bool:
+        return self.kind in (Kind.LINK_DOWN, Kind.UNREACHABLE)
+
+    def follows(self, last: "Event | None") -> bool:
+        """Whether it changes a subject that has this last event. A state that holds for other
+        probes than before is a change too."""
+        if last is None:
+            return bool(self.state)
+        has_spread = self.kind in (Kind.UNREACHABLE, Kind.REROUTED) and (
+            self.witnesses != last.witnesses or self.example != last.example
+        )
+        is_change = self.state != last.state or (bool(self.state) and has_spread)
+        return is_change and self.confirmed >= last.confirmed
+
 
 class Reading(msgspec.Struct, frozen=True):
     """The latest trace of a watched pair."""
@@ -83,8 +98,8 @@ class Reading(msgspec.Struct, frozen=True):
 class Sink(Protocol):
     """Where a monitor's process hands in what it finds. Calls outlast failovers."""
 
-    async def open_events(self) -> list[Event]:
-        """The last event of every subject that is not as it was. A monitor starts from these."""
+    async def history(self, since: float) -> list[Event]:
+        """What a monitor starts from, as in `EventLog.history`."""
 
     async def report(self, events: Sequence[Event], readings: Sequence[Reading] = ()) -> None:
         """Return once a majority has the events, in this order. Repeats are harmless."""
@@ -95,7 +110,7 @@ class Monitoring(msgspec.Struct, kw_only=True):
 
     silent_s: float  # since a monitor last reported to this leader; infinite if none has
     totals: dict[Kind, int]  # of all events that were ever saved
-    open: dict[Kind, int]  # those since the latest map's round began
+    open: dict[Kind, int]  # as in `EventLog.standing`
     readings: list[Reading]
     backlog: int  # of the webhook
     dropped: int  # from that, untaken

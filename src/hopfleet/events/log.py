@@ -14,6 +14,7 @@ from hopfleet.core.events import Event, Kind
 MAX_KEPT = 10_000  # the latest; also the longest queue for the webhook
 MAX_OPEN = 10_000
 MAX_PAGE = 1000
+FOR_GOOD_S = 7 * 86400.0  # after which a link or an origin that is still gone counts as retired
 
 
 class LogEntry(msgspec.Struct, omit_defaults=True):
@@ -53,16 +54,31 @@ class EventLog(msgspec.Struct):
         return log
 
     def news(self, reported: Iterable[Event]) -> list[Event]:
-        """Those that change their subjects and were not saved before, with the ids they get."""
+        """Those that change their subjects, with the ids they get. None was saved before, or is
+        older than its subject's last."""
         saved = {(each.subject, each.state, each.confirmed) for each in self.events}
-        states = {subject: each.state for subject, each in self.open.items()}
+        lasts = {each.subject: each for each in self.events} | self.open
         news: list[Event] = []
         for event in reported:
             is_repeat = (event.subject, event.state, event.confirmed) in saved
-            if event.state != states.get(event.subject, "") and not is_repeat:
-                states[event.subject] = event.state
+            if event.follows(lasts.get(event.subject)) and not is_repeat:
+                lasts[event.subject] = event
                 news.append(replace(event, id=self.latest + len(news) + 1))
         return news
+
+    def history(self, since: float) -> list[Event]:
+        """In order, all that is kept of the subjects that are open or have changed since."""
+        subjects = {*self.open, *(each.subject for each in self.events if each.confirmed >= since)}
+        kept = {each.id: each for each in (*self.open.values(), *self.events)}
+        return [each for _, each in sorted(kept.items()) if each.subject in subjects]
+
+    def standing(self, mapped_at: float) -> list[Event]:
+        """The open ones that are news. A map makes a route or a delay usual, but no outage."""
+        return [
+            each
+            for each in self.open.values()
+            if each.confirmed >= mapped_at - FOR_GOOD_S * each.is_outage
+        ]
 
     def apply(self, record: LogEntry) -> None:
         for event in record.events:

@@ -52,7 +52,8 @@ def touched_pairs(map_: Map, event: Event, limit: int) -> list[Pair]:
         if event.prefix:
             prefixes = map_.targets_in(event.prefix)
         else:
-            prefixes = np.flatnonzero(np.asarray(map_.index.prefixes.asn) == event.asn)
+            asns = map_.announcements.of_targets(np.arange(len(map_.index.prefixes.key)))
+            prefixes = np.flatnonzero(asns == event.asn)
         pairs = pairs_among(map_, np.array(vantages), prefixes, limit)
     elif event.near:
         far = event.far if event.kind in _OF_LINKS else None

@@ -33,14 +33,14 @@ class Chart:
         self.baseline = baseline = Baseline(job, Map(map_dir))
         self.wires, self.impact = Wires(baseline), Impact(baseline)
         self.samples, self.pairs = Samples(baseline), mapped_pairs(baseline)
-        self.version = baseline.map.manifest.version
+        self.manifest = baseline.map.manifest
 
 
 class Monitor:
-    """It runs among the host's tasks. `open_events` are those that earlier monitors left open."""
+    """It runs among the host's tasks. `history` is from `Sink.history`."""
 
     def __init__(
-        self, host: Prober, chart: Chart, open_events: Iterable[Event], has_round: bool
+        self, host: Prober, chart: Chart, history: Iterable[Event], has_round: bool
     ) -> None:
         self._events: list[Event] = []
         self._prober = prober = ContainedProber(host)
@@ -62,6 +62,7 @@ class Monitor:
             Kind.REROUTED: reroutes.resume,
             Kind.LATENCY: self._pairs.resume,
         }
+        open_events = [it for it in {each.subject: each for each in history}.values() if it.state]
         prober.tasks.spawn(self._run([partial(resume[each.kind], each) for each in open_events]))
 
     def stop(self, error: Exception) -> None:

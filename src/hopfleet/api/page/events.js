@@ -16,10 +16,12 @@ export let events = [];
 /** Says whether a monitor is at work. */
 export async function followEvents(signal) {
   for (;;) {
-    const after = events.at(-1)?.id ?? 0;
-    const page = await get("events", { after }, signal);
-    if (page.latest < after) events = []; // the fleet was put back to a backup
-    else if (page.events.length) events = [...events.filter(({ id }) => id >= page.oldest), ...page.events];
+    // The last is asked for again: another fleet, or one put back to a backup, has the same ids.
+    const last = events.at(-1);
+    const page = await get("events", { after: last ? last.id - 1 : 0 }, signal);
+    const news = page.events.slice(last ? 1 : 0);
+    if (last && JSON.stringify(page.events[0]) !== JSON.stringify(last)) events = [];
+    else if (news.length) events = [...events.filter(({ id }) => id >= page.oldest), ...news];
     else return page.monitoring;
   }
 }

@@ -40,7 +40,7 @@ class Watch:
         self.world, self.routers = World(seed, conditions), Routers(network, seed)
         self.events, self.readings = list(events), list[Reading]()
         self._chart, self._with_round = Chart(job, map_dir), with_round
-        job, round = job if with_round else job.without_targets(), self._chart.version + 1
+        job, round = job if with_round else job.without_targets(), self._chart.manifest.version + 1
         self.fleet = Fleet(self.world, job, round, map_dir, self._make_shard, Keeper)
         agent = partial(AgentProcess, self.fleet, routers=self.routers, receipts=array("q"))
         Stage(self.fleet, agent)
