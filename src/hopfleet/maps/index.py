@@ -520,6 +520,7 @@ class WatchedEnds:
     rtt_ms: Array = field(default_factory=_no_rows)
     is_shown: Array = field(default_factory=_no_rows)  # it is such a one, and in `Index.watched`
     basis: Array = field(default_factory=_no_rows)  # NONE without a last hop; a map may not say
+    target_ms: Array = field(default_factory=_no_rows)  # 0 unless it answered; a map may not say
 
 
 @dataclass(frozen=True)

@@ -23,7 +23,7 @@ from hopfleet.topology.trace import distance, is_about_a_port
 
 
 class _Reading(NamedTuple):
-    """The first seven are as in `WatchedEnds`."""
+    """The first eight are as in `WatchedEnds`."""
 
     ending: int
     code: int
@@ -32,6 +32,7 @@ class _Reading(NamedTuple):
     rtt_ms: float = 0.0
     is_shown: bool = False
     basis: int = NONE
+    target_ms: float = 0.0
     cells: Sequence[int] = ()  # none if the tree's path is better
     leaves_tree: bool = False
 
@@ -49,7 +50,7 @@ def with_traces(index: ix.Index, traces: Mapping[int, list[Result]]) -> ix.Index
     ]
     owner, hop, cell, leaves = np.array(rows, np.int64).reshape(-1, 4).T
     key, cell = ix.reply_key(ix.high(owner), ix.low(owner), hop, 0), cell.astype(np.int32)
-    types = np.uint8, np.uint8, np.uint8, np.int32, np.float32, bool, np.int8
+    types = np.uint8, np.uint8, np.uint8, np.int32, np.float32, bool, np.int8, np.float32
     columns = (np.array([each[n] for each in readings], dtype) for n, dtype in enumerate(types))
     return replace(
         index,
@@ -119,6 +120,10 @@ class _Trace:
         ending, code, has_ended = self._bear_out()
         basis, listed = self._verdict.basis, self._listed
         reading = _Reading(ending, code, basis=basis if basis is Basis.AMBIGUOUS else NONE)
+        if arrival := self._trace.arrival:
+            answer = arrival.responder, arrival.outcome
+            times = [r.rtt_ms for r in self._seen if (r.responder, r.outcome) == answer]
+            reading = reading._replace(target_ms=min(times))
         if not (hops := sorted(self._routers)):
             return reading
         top, addresses = hops[-1], [self._routers[hop] for hop in hops]
