@@ -135,3 +135,14 @@ def test_a_job_joins_the_files(saved):
     assert job.vantages == (Vantage("a", A),)
     assert job.inventory == (Router("r", (B,), Budget(7, 2)),)
     assert job.blocklist == (Prefix(parse("2001:db8::"), 33),)
+
+
+@pytest.mark.parametrize("header", ["vantage,cidr", "vantage,ip", "hostname,prefix"])
+def test_pairs_take_the_common_names_of_columns(saved, header):
+    assert read_pairs(saved(f"{header}\ny,2001:db8::b\n")).vantages == ["y"]
+
+
+def test_a_spare_name_yields_to_a_usual_one(saved):
+    vantages, keys = read_pairs(saved("agent,hostname,ip,target\ny,h,2001:db8::a,2001:db8::b\n"))
+    assert (vantages, keys) == (["y"], keys_of([Prefix(B, 128)]))
+    assert read_vantages(saved("hostname,address\nh,2001:db8::a\n"))[0].name == "h"

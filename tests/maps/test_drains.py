@@ -3,13 +3,16 @@
 import csv
 from itertools import combinations, pairwise
 
+import pyarrow as pa
 import pytest
 from typer.testing import CliRunner
 
 from hopfleet.cli import app
 from hopfleet.core.errors import InputError
+from hopfleet.inputs import read_pairs
 from hopfleet.maps import traffic
 from hopfleet.maps.drains import usage
+from hopfleet.maps.export.tables import csv_lines
 from tests.support.maps import Sketch, ip, prefix
 
 # Two diamonds in a row.
@@ -85,3 +88,10 @@ def test_the_command_writes_pairs_that_path_reads(map_, tmp_path):
     ):
         with pytest.raises(InputError, match=message):
             run("drain", *line)
+
+
+def test_names_that_start_like_formulas_are_read_back(tmp_path):
+    names = ["+44-london", "'+44", "=a", "'tis", "plain"]
+    pairs = pa.table({"vantage": names, "prefix": [prefix(0)] * len(names)})
+    (file := tmp_path / "pairs.csv").write_bytes(b"".join(csv_lines(pairs.column_names, [pairs])))
+    assert read_pairs(file).vantages == names

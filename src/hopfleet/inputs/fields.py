@@ -21,6 +21,8 @@ MENTION = re.compile(
     rf"(?<![0-9a-z])(?:{_GROUPS}{{0,6}}::(?:{_GROUPS}{{0,6}})?|{_GROUPS}{{7}})(?:/\d+)?",
     re.IGNORECASE,
 )
+# The start of a cell that a spreadsheet would run. In CSV files it is guarded by one more quote.
+FORMULA = r"^('*[=+\-@])"
 _NOTHING = {"", "-", "na", "n/a", "nan", "none", "null", "unknown"}
 _NUMBER = re.compile(r"\d+([.,]\d+)?(e[+-]?\d{1,2})?", re.IGNORECASE)
 _THOUSANDS = re.compile(r"[1-9]\d{0,2}[.,]\d{3}")
@@ -89,6 +91,10 @@ def parse_asn(text: str) -> int:
     if not asn.is_integer() or asn > MAX_ASN:
         raise ValueError(f"{quote(text.strip())} is not a plain 32-bit AS number")
     return int(asn)
+
+
+def unguarded(cell: str) -> str:
+    return cell.removeprefix("'") if re.match(FORMULA, cell) else cell
 
 
 def parse_name(text: str, what: str) -> str:

@@ -18,17 +18,16 @@ from hopfleet.inputs.fields import (
     split_prefix,
 )
 from hopfleet.inputs.source import opened
-from hopfleet.inputs.table import Table
+from hopfleet.inputs.table import ADDRESS_NAMES, Table
 
 MAX_VANTAGES = 10_000
 MAX_INTERFACES = 2_000_000
 MAX_BUDGET = 1e9
 
-_ADDRESS = ("ip", "ipv6", "addr", "ip address", "ipv6 address")
-_VANTAGES = {"name": ("vantage", "agent"), "address": _ADDRESS, "gateway": ()}
+_VANTAGES = {"name": ("vantage", "agent"), "address": ADDRESS_NAMES, "gateway": ()}
 _INVENTORY = {
     "router": ("hostname", "router name", "host", "device"),
-    "address": _ADDRESS,
+    "address": ADDRESS_NAMES,
     "rate": ("rate limit", "pps"),
     "burst": ("burst size",),
     "toward": ("towards",),
@@ -43,7 +42,8 @@ def read_vantages(path: Path) -> tuple[Vantage, ...]:
     by_name: dict[str, Vantage] = {}
     by_address: dict[Address, Vantage] = {}
     with opened(path) as source:
-        for name, address, gateway in Table(source, _VANTAGES, ("name", "address")).rows():
+        table = Table(source, _VANTAGES, ("name", "address"), spare={"name": ("hostname",)})
+        for name, address, gateway in table.rows():
             vantage = Vantage(_vantage_name(name), split_prefix(address)[0], _gateway(gateway))
             if by_name.setdefault(vantage.name, vantage) != vantage:
                 raise ValueError(f"vantage {vantage.name!r} is listed again with other values")

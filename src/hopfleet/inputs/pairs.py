@@ -11,12 +11,13 @@ import numpy as np
 
 from hopfleet.core.errors import InputError
 from hopfleet.core.prefix_table import MASKS, Keys, prefix_keys
-from hopfleet.inputs.fields import LENGTHS, parse_name, split_prefix
-from hopfleet.inputs.source import opened
-from hopfleet.inputs.table import Table
+from hopfleet.inputs.fields import LENGTHS, parse_name, split_prefix, unguarded
+from hopfleet.inputs.source import Source, opened
+from hopfleet.inputs.table import ADDRESS_NAMES, PREFIX_NAMES, Table
 
 MAX_PAIRS = 20_000_000
 PAIRS = {"vantage": ("name", "agent"), "prefix": ("address", "target", "destination")}
+_SPARE = {"vantage": ("hostname",), "prefix": (*PREFIX_NAMES, *ADDRESS_NAMES)}
 
 _LENGTHS = {f"/{text}": length for text, length in LENGTHS.items()} | {"": 128}
 
@@ -61,18 +62,22 @@ class _Columns:
         return PairList(self._vantages, prefix_keys(networks, lengths))
 
 
+def pair_table(source: Source) -> Table:
+    return Table(source, PAIRS, tuple(PAIRS), spare=_SPARE)
+
+
 def read_pairs(path: Path) -> PairList:
     """In the file's order."""
     columns = _Columns()
     with opened(path) as source:
-        table = Table(source, PAIRS, ("vantage", "prefix"))
+        table = pair_table(source)
         if len(table.header) == len(PAIRS):
             cells = r"(?P<vantage>[\w.-]+)", r"(?P<network>[\w:]+)(?P<length>/\d+|)"
             separator = re.escape(table.separator)
             row = re.compile(f"^{separator.join(cells[n] for n in table.places)}$", re.MULTILINE)
             source.shortcut = lambda block, _: columns.add_block(row, block)
         for vantage, prefix in table.rows():
-            columns.add(vantage, prefix)
+            columns.add(unguarded(vantage), prefix)
     return columns.whole()
 
 

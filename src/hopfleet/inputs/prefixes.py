@@ -26,14 +26,14 @@ from hopfleet.inputs.fields import (
     split_prefix,
 )
 from hopfleet.inputs.source import Source
-from hopfleet.inputs.table import Table
+from hopfleet.inputs.table import ADDRESS_NAMES, PREFIX_NAMES, Table
 
 MAX_PREFIXES = 50_000_000
 
 _COLUMNS = {
-    "prefix": ("prefixes", "ipv6 prefix", "network", "cidr", "subnet", "target", "destination"),
+    "prefix": PREFIX_NAMES,
     "length": ("len", "prefix length", "prefix len", "prefixlen", "mask", "netmask"),
-    "address": ("addresses", "ip", "ipv6", "addr", "saddr", "ip address", "ipv6 address"),
+    "address": ("addresses", "saddr", *ADDRESS_NAMES),
     "asn": ("as", "origin", "origin as", "origin asn", "as number"),
 }
 _BGPDUMP = ("TABLE_DUMP", "BGP4MP")

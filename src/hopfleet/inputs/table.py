@@ -18,6 +18,9 @@ SEPARATORS = ",;\t| "
 
 Columns: TypeAlias = Mapping[str, Sequence[str]]  # each name, with the others that it goes by
 
+PREFIX_NAMES = "prefixes", "ipv6 prefix", "network", "cidr", "subnet", "target", "destination"
+ADDRESS_NAMES = "ip", "ipv6", "addr", "ip address", "ipv6 address"
+
 _NAMES = ("name", "router", "vantage")  # columns in which a # may be part of the value
 _COMMENT = re.compile(r'\s*("?#(?![,;|"])|; )')  # a header may begin with a column named #
 _FAILED_FORMULA = re.compile(r"#([^\sa-z:]*[/!?][^\sa-z:]*|NV|N/A.*|##+)")  # as #REF!
@@ -32,8 +35,14 @@ class Table:
     """
 
     def __init__(
-        self, source: Source, columns: Columns, required: Sequence[str], or_else: Sequence[str] = ()
+        self,
+        source: Source,
+        columns: Columns,
+        required: Sequence[str],
+        or_else: Sequence[str] = (),
+        spare: Columns | None = None,
     ) -> None:
+        self._spare = spare or {}  # names that count only where a column has no other
         self._source, self._columns, self._required = source, columns, required
         self.separator = ","
         self.header: list[str] = []
@@ -143,7 +152,7 @@ class Table:
         for separator in SEPARATORS:
             cells = self._split(line.rstrip(), separator)
             header = [re.sub(r"[\s_-]+", " ", cell).strip().lower() for cell in cells]
-            named = {name for name, others in self._columns.items() if {name, *others} & {*header}}
+            named = {name for name in self._columns if self._headings(name, header)}
             # A title has spaces too, so a header split at them must consist of columns alone.
             is_title = separator == " " and len(named) < len(cells)
             is_row = any(map(_IPV4.match, header))  # whose `type` may be `network`
@@ -154,9 +163,14 @@ class Table:
                 return True
         return False
 
+    def _headings(self, name: str, header: list[str]) -> list[str]:
+        for spellings in (name,), self._columns[name], self._spare.get(name, ()):
+            if found := [cell for cell in header if cell in spellings]:
+                return found
+        return []
+
     def _place(self, name: str) -> int:
-        spellings = (name,) if name in self.header else self._columns[name]
-        found = [cell for cell in self.header if cell in spellings]
+        found = self._headings(name, self.header)
         if len(found) > 1:
             raise ValueError(f"two columns, {found[0]!r} and {found[1]!r}, could be {name!r}")
         return self.header.index(found[0]) if found else -1

@@ -7,6 +7,7 @@ import pyarrow.compute as pc
 import pyarrow.csv
 import pyarrow.parquet as pq
 
+from hopfleet.inputs.fields import FORMULA
 from hopfleet.maps.pieces import spaced
 from hopfleet.maps.reader import Map
 
@@ -35,6 +36,5 @@ def _cells(name: str, column: pa.Array) -> pa.Array:
     if pa.types.is_list(column.type):
         return spaced(column)
     if name in _USERS_TEXT:
-        # A spreadsheet would run a cell that starts like a formula.
-        return pc.replace_substring_regex(column, r"^([=+\-@])", r"'\1")
+        return pc.replace_substring_regex(column, FORMULA, r"'\1")
     return column
