@@ -9,7 +9,7 @@ import os
 import re
 import ssl
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import partial
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from itertools import chain, count, islice, takewhile
@@ -21,9 +21,12 @@ import msgspec
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from hopfleet.api import paging
 from hopfleet.api.answers import (
+    HEALTH,
     MAX_COMPARED,
     MAX_PATHS,
+    MAX_ROWS,
     MAX_STRANDED,
     STUDY_TIMEOUT_S,
     VERSION_HEADER,
@@ -37,6 +40,7 @@ from hopfleet.api.answers import (
     TraceRequest,
     Versions,
 )
+from hopfleet.api.watchdog import watched
 from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.events import Event
 from hopfleet.core.orders import Obeyed
@@ -60,6 +64,10 @@ _IN_PATHS = "/%:@!$&'()*+,;="  # RFC 3986, besides what is never quoted
 _STUDY = re.compile(r"/drain|[?&]exact=1")  # a question that goes through all paths
 _EVENTS_TIMEOUT_S = 20.0  # so that a frozen replica does not hold back the news for long
 _TRY_LATER = 408, 429  # from a proxy
+_ARROW_END = b"\xff\xff\xff\xff\0\0\0\0"
+
+SIGN_OF_LIFE_S = 3.0  # a replica that gives none for so long is passed over
+_LAST_CHANCE_S = 20.0  # to connect, if no other replica has answered
 
 
 class NotFound(HopfleetError):
@@ -70,8 +78,12 @@ class Unavailable(HopfleetError):
     """No replica gave a usable answer. Trying again later may help."""
 
 
+class _Silent(Unavailable):
+    """It may only be slow."""
+
+
 class Client:
-    """Asks one replica after another until one answers. Use one client for each thread.
+    """Asks one replica after another until one answers, and next time that one first.
 
     A `version` is a map's number or id, or None for the latest. Once the client has seen one, it
     takes no older one for the latest. A mistake in a question raises InputError.
@@ -131,28 +143,34 @@ class Client:
     def path_lines(self, pairs: Pairs, version: Version = None) -> Iterator[bytes]:
         """The same as JSON lines, many at a time."""
         route = f"/v1/maps/{self.manifest(version).id}/paths?format=json"
-        return (self._exchange(route, _read, PathsRequest(p)) for p in _batches(pairs, MAX_PATHS))
+        return (
+            self._exchange(route, partial(_lines, len(some)), PathsRequest(some))
+            for some in _batches(pairs, MAX_PATHS)
+        )
 
     def table(self, name: str, version: Version = None) -> pa.Table:
         """One of the map's Parquet tables, such as `links`."""
         route = f"/v1/maps/{self.manifest(version).id}/files"
-        names = [each.name for each in self._call(Files, route).files]
-        if not (parts := [each for each in names if each.partition("/")[0] == f"{name}.parquet"]):
+        sizes = {each.name: each.bytes for each in self._call(Files, route).files}
+        if not (parts := [each for each in sizes if each.partition("/")[0] == f"{name}.parquet"]):
             raise InputError(f"the map has no table {name!r}")
-        files = (self._exchange(f"{route}/{each}", _read, is_known=True) for each in parts)
+        files = (
+            self._exchange(f"{route}/{each}", partial(_sized, sizes[each]), is_known=True)
+            for each in parts
+        )
         return pa.concat_tables(pq.read_table(pa.BufferReader(file)) for file in files)
 
     def through_router(
         self, router: str, limit: int = 100, version: Version = None, *, exact: bool = False
     ) -> answers.Traffic:
-        query = {"router": router, "limit": limit, "exact": int(exact)}
-        return self._ask(answers.Traffic, version, "/crossing/router", **query)
+        query = {"router": router, "exact": int(exact)}
+        return self._list(answers.Traffic, version, "/crossing/router", limit, 0, **query)
 
     def through_link(
         self, near: str, far: str, limit: int = 100, version: Version = None, *, exact: bool = False
     ) -> answers.Traffic:
-        query = {"near": near, "far": far, "limit": limit, "exact": int(exact)}
-        return self._ask(answers.Traffic, version, "/crossing/link", **query)
+        query = {"near": near, "far": far, "exact": int(exact)}
+        return self._list(answers.Traffic, version, "/crossing/link", limit, 0, **query)
 
     def drain(
         self,
@@ -162,7 +180,7 @@ class Client:
         version: Version = None,
     ) -> answers.Drain:
         asked = DrainRequest(tuple(routers), tuple(links))
-        return self._ask(answers.Drain, version, "/drain", asked, limit=limit)
+        return self._list(answers.Drain, version, "/drain", limit, 0, asked)
 
     def stranded(
         self, routers: Iterable[str] = (), links: Pairs = (), version: Version = None
@@ -186,8 +204,8 @@ class Client:
         *,
         exact: bool = False,
     ) -> answers.AutonomousSystem:
-        query = {"asn": asn, "limit": limit, "offset": offset, "exact": int(exact)}
-        return self._ask(answers.AutonomousSystem, version, "/as", **query)
+        query = {"asn": asn, "exact": int(exact)}
+        return self._list(answers.AutonomousSystem, version, "/as", limit, offset, **query)
 
     def overview(self, limit: int = 40, version: Version = None) -> answers.Overview:
         return self._ask(answers.Overview, version, "/overview", limit=limit)
@@ -205,9 +223,16 @@ class Client:
         far: str = "",
     ) -> answers.Diff:
         """By default, since the last map before that was neither cancelled nor left empty."""
-        query = {"since": since, "limit": limit, "offset": offset}
-        only = {"vantage": vantage, "target": target, "router": router, "far": far}
-        return self._ask(answers.Diff, version, "/diff", **query, **only)
+        query = {"since": since, "vantage": vantage, "target": target, "router": router, "far": far}
+        version = self._held(version, limit)
+        answer = self._list(answers.Diff, version, "/diff", limit, offset, **query)
+        most = max((cause.moved.prefix_count for cause in answer.causes), default=0)
+        for start in range(MAX_ROWS, min(limit, most), MAX_ROWS):
+            query["moved_offset"] = start
+            page = self._list(answers.Diff, version, "/diff", MAX_ROWS, offset, **query)
+            for cause, more in zip(answer.causes, page.causes, strict=False):
+                cause.moved.prefixes += more.moved.prefixes[: limit - start]
+        return answer
 
     def pair_changes(
         self, pairs: Pairs, since: int = 0, version: Version = None
@@ -224,13 +249,12 @@ class Client:
     def watched(
         self, limit: int = 100, offset: int = 0, version: Version = None
     ) -> answers.Watched:
-        return self._ask(answers.Watched, version, "/watched", limit=limit, offset=offset)
+        return self._list(answers.Watched, version, "/watched", limit, offset)
 
     def unfinished(
         self, reason: str = "", limit: int = 100, offset: int = 0, version: Version = None
     ) -> answers.Unfinished:
-        query = {"reason": reason, "limit": limit, "offset": offset}
-        return self._ask(answers.Unfinished, version, "/unfinished", **query)
+        return self._list(answers.Unfinished, version, "/unfinished", limit, offset, reason=reason)
 
     def unseen(self, version: Version = None) -> list[answers.UnseenRouter]:
         return self._ask(list[answers.UnseenRouter], version, "/unseen")
@@ -283,6 +307,30 @@ class Client:
                 raise Unavailable(f"map {listing.version} did not arrive whole: {error}") from None
         return listing.version
 
+    def _list(
+        self,
+        kind: type[T],
+        version: Version,
+        question: str,
+        limit: int,
+        offset: int,
+        body: object = None,
+        /,
+        **query: object,
+    ) -> T:
+        """An answer with lists, which may take several pages."""
+        ask = partial(self._ask, kind, self._held(version, limit), question, body, **query)
+        answer = ask(limit=min(limit, MAX_ROWS), offset=offset)
+        for start in range(MAX_ROWS, limit, MAX_ROWS):
+            page = ask(limit=min(limit - start, MAX_ROWS), offset=offset + start)
+            if paging.extend(answer, page) < MAX_ROWS:
+                break
+        return answer
+
+    def _held(self, version: Version, limit: int) -> Version:
+        """All pages must come from one map."""
+        return self.manifest(version).id if limit > MAX_ROWS else version
+
     def _ask(
         self,
         kind: type[T],
@@ -313,32 +361,63 @@ class Client:
         tries: int | None = None,
     ) -> T:
         """Ask until `take` has read a whole answer. What `is_known` to exist, another may have."""
-        method, data = ("POST", msgspec.json.encode(body)) if body else ("GET", None)
         failures: dict[str, HopfleetError] = {}
-        for url in self._urls[:tries]:
-            connection, root = self._connect(url)
-            with closing(connection):
-                try:
-                    with _on_the_wire():
-                        connection.request(method, root + route, data, self._headers)
-                        if _STUDY.search(route):
-                            connection.sock.settimeout(self._timeout_s + STUDY_TIMEOUT_S)
-                        elif route.startswith("/v1/events"):
-                            connection.sock.settimeout(_EVENTS_TIMEOUT_S)
-                        response = connection.getresponse()
-                    with response:
-                        self._accept(response, latest=route.startswith("/v1/maps/latest"))
-                        return take(response)
-                except (Unavailable, NotFound) as error:
-                    if isinstance(error, NotFound) and not is_known:
-                        raise
-                    failures[url] = error
-                    self._urls.append(self._urls.pop(0))
+        due = self._urls[:tries]
+        is_alone = len(due) == 1
+        while due:
+            url = due.pop(0)
+            is_last_chance = is_alone or url in failures
+            try:
+                return self._attempt(url, route, take, body, is_last_chance)
+            except (Unavailable, NotFound) as error:
+                if isinstance(error, NotFound) and not is_known:
+                    raise
+                if isinstance(error, _Silent) and not is_last_chance:
+                    due.append(url)
+                failures[url] = error
+                self._urls = sorted(self._urls, key=url.__eq__)  # one step, as threads share it
         is_gone = all(isinstance(error, NotFound) for error in failures.values())
         said = "; ".join(f"{url}: {error}" for url, error in failures.items())
         raise (NotFound if is_gone else Unavailable)(said)
 
-    def _connect(self, url: str) -> tuple[HTTPConnection, str]:
+    def _attempt(
+        self,
+        url: str,
+        route: str,
+        take: Callable[[HTTPResponse], T],
+        body: object,
+        is_last_chance: bool,
+    ) -> T:
+        method, data = ("POST", msgspec.json.encode(body)) if body else ("GET", None)
+        patience_s = min(self._timeout_s, _LAST_CHANCE_S if is_last_chance else SIGN_OF_LIFE_S)
+        connection, root = self._connect(url, patience_s)
+        with closing(connection), ExitStack() as stack:
+            with _on_the_wire(timeout=_Silent):
+                connection.connect()
+            if not is_last_chance:
+                is_alive, silent = partial(self._is_alive, url), _Silent("it stopped answering")
+                stack.enter_context(watched(connection.sock, is_alive, patience_s, silent))
+            with _on_the_wire():
+                connection.sock.settimeout(self._time_for(route))
+                connection.request(method, root + route, data, self._headers)
+                response = connection.getresponse()
+            with response:
+                self._accept(response, latest=route.startswith("/v1/maps/latest"))
+                return take(response)
+
+    def _time_for(self, route: str) -> float:
+        if _STUDY.search(route):
+            return self._timeout_s + STUDY_TIMEOUT_S
+        return _EVENTS_TIMEOUT_S if route.startswith("/v1/events?") else self._timeout_s
+
+    def _is_alive(self, url: str) -> bool:
+        connection, root = self._connect(url)
+        with closing(connection), suppress(OSError, HTTPException):
+            connection.request("GET", root + HEALTH)
+            return connection.getresponse().status < 500
+        return False
+
+    def _connect(self, url: str, timeout_s: float = SIGN_OF_LIFE_S) -> tuple[HTTPConnection, str]:
         """Also the path under which a proxy serves the API.
 
         The token goes only to loopback, or to a server with the fleet's certificate. Without
@@ -355,10 +434,10 @@ class Client:
             if parts.scheme == "http" and needs_tls:
                 raise InputError(f"{url} would get the token in clear; write https://")
             if parts.scheme != "https" and not needs_tls:
-                return HTTPConnection(parts.hostname, parts.port or 80, self._timeout_s), root
+                return HTTPConnection(parts.hostname, parts.port or 80, timeout_s), root
             context = _trusting(self._credentials) if self._credentials else None
             host, port = parts.hostname, parts.port or 443
-            return HTTPSConnection(host, port, timeout=self._timeout_s, context=context), root
+            return HTTPSConnection(host, port, timeout=timeout_s, context=context), root
         except (ValueError, HTTPException) as error:
             raise InputError(f"{url!r} is not an API's address: {error}") from None
 
@@ -369,7 +448,7 @@ class Client:
         if latest and (version or response.status in (200, 404)) and version < self.newest:
             raise Unavailable(f"offered map {version} as the latest, after map {self.newest}")
         if response.status == 200:
-            self.newest = version if latest else self.newest
+            self.newest = max(self.newest, version * latest)
             return
         try:
             problem = _decode(Problem, response).error
@@ -407,12 +486,13 @@ def _trusting(credentials: Path) -> ssl.SSLContext:
 
 
 @contextmanager
-def _on_the_wire() -> Iterator[None]:
+def _on_the_wire(timeout: type[Unavailable] = Unavailable) -> Iterator[None]:
     """Keeps the server's failures apart from those of this machine's disk."""
     try:
         yield
     except (OSError, HTTPException, ValueError, msgspec.DecodeError) as error:
-        raise Unavailable(str(error) or type(error).__name__) from None
+        kind = timeout if isinstance(error, TimeoutError) else Unavailable
+        raise kind(str(error) or type(error).__name__) from None
 
 
 def _batches(pairs: Pairs, size: int) -> Iterator[list[tuple[str, str]]]:
@@ -422,14 +502,27 @@ def _batches(pairs: Pairs, size: int) -> Iterator[list[tuple[str, str]]]:
     yield from iter(lambda: list(islice(remaining, size)), [])
 
 
-def _read(response: HTTPResponse) -> bytes:
+def _read(response: HTTPResponse, is_whole: Callable[[bytes], bool]) -> bytes:
+    """Only the content can tell: an answer may break off before its length, or have none."""
     with _on_the_wire():
-        return response.read()
+        content = response.read()
+    if not is_whole(content):
+        raise Unavailable("its answer broke off")
+    return content
+
+
+def _lines(count: int, response: HTTPResponse) -> bytes:
+    return _read(response, lambda content: content.count(b"\n") == count)
+
+
+def _sized(size: int, response: HTTPResponse) -> bytes:
+    return _read(response, lambda content: len(content) == size)
 
 
 def _arrow(response: HTTPResponse) -> pa.Table:
+    content = _read(response, lambda content: content.endswith(_ARROW_END))
     with _on_the_wire():
-        return pa.ipc.open_stream(response.read()).read_all()
+        return pa.ipc.open_stream(content).read_all()
 
 
 def _decode(kind: type[T], response: HTTPResponse) -> T:

@@ -189,3 +189,13 @@ def test_a_state_directory_and_a_configuration_are_sources_too(url, credentials,
     ):
         with pytest.raises(InputError, match=message):
             run(*line)
+
+
+@pytest.mark.parametrize("limit", [23, 11_000])
+def test_long_lists_are_fetched_in_pages(url, maps, monkeypatch, limit):
+    monkeypatch.setattr(client, "MAX_ROWS", 20)
+    glance, options = client.Client(url).overview(), [f"--limit={limit}", "--json"]
+    busiest, asn = glance.routers.nodes[0].name, glance.ases.nodes[0].name
+    for line in ["crossing", busiest], ["drain", busiest], ["as", asn], ["unfinished"], ["watched"]:
+        assert run(*line, *options, f"--api={url}") == run(*line, *options, "--map=map")
+    assert run("diff", *options, f"--api={url}") == run("diff", *maps, *options)

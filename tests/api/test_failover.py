@@ -1,14 +1,18 @@
 """The client, when a server fails in the middle of an answer."""
 
+import asyncio
 import errno
+import re
 import socket
 import threading
+import time
 from contextlib import suppress
 from pathlib import Path
-from socketserver import BaseRequestHandler, ThreadingTCPServer
+from socketserver import StreamRequestHandler, ThreadingTCPServer
 
 import pytest
 
+import hopfleet.client
 from hopfleet.api.backend import SavedMaps
 from hopfleet.client import Client, NotFound, Unavailable
 from hopfleet.core.errors import InputError
@@ -23,9 +27,11 @@ def faulty(url):
     host, _, port = url.removeprefix("http://").partition(":")
 
     def start(route, how):
-        class Handler(BaseRequestHandler):
+        class Handler(StreamRequestHandler):
             def handle(self):
-                asked = self.request.recv(1 << 16).replace(b"\r\n", b"\r\nConnection: close\r\n", 1)
+                asked = b"".join(iter(self.rfile.readline, b"\r\n")) + b"Connection: close\r\n\r\n"
+                if length := re.search(rb"Content-Length: (\d+)", asked):
+                    asked += self.rfile.read(int(length[1]))
                 with socket.create_connection((host, port)) as far:
                     far.sendall(asked)
                     answer = far.makefile("rb").read()
@@ -33,6 +39,8 @@ def faulty(url):
                     start.spoiled += 1
                     answer = {
                         "version": answer.replace(b"Map-Version: ", b"Map-Version: x"),
+                        "headers": answer[: answer.index(b"\n") + 1],
+                        "unsized": answer.replace(b"Content-Length", b"Other")[:-8],
                         "busy": answer.replace(b" 200 ", b" 429 ", 1),
                     }.get(how, answer[:-5])
                 with suppress(OSError):
@@ -103,3 +111,36 @@ def test_an_older_latest_cannot_refuse_a_question(serve, new_fleet):
 def test_missing_credentials_are_a_mistake(url, tmp_path):
     with pytest.raises(InputError, match="token"):
         Client(url, tmp_path)
+
+
+@pytest.mark.parametrize("how", ["headers", "unsized"])
+def test_no_cut_answer_passes_for_a_whole_one(faulty, url, how):
+    pairs = [("v0", prefix(0)), ("v1", prefix(1))]
+    for route, ask in (
+        ("/paths", lambda client: b"".join(client.path_lines(pairs))),
+        ("/paths", lambda client: client.paths(pairs)),
+        ("/files/links", lambda client: client.table("links")),
+    ):
+        assert ask(Client([faulty(route, how), url])) == ask(Client(url))
+        with pytest.raises(Unavailable):
+            ask(Client(faulty(route, how)))
+
+
+@pytest.mark.parametrize("scheme", ["http", "https"])
+def test_a_frozen_replica_is_passed_over_within_seconds(url, scheme):
+    with socket.create_server(("127.0.0.1", 0)) as frozen:
+        began = time.monotonic()
+        client = Client([f"{scheme}://127.0.0.1:{frozen.getsockname()[1]}", url], timeout_s=60)
+        assert [client.manifest().version for _ in range(20)] == [2] * 20
+        assert time.monotonic() - began < 40
+
+
+def test_a_replica_that_works_on_a_long_answer_is_waited_for(serve, new_fleet, monkeypatch):
+    async def slowly():
+        await asyncio.sleep(2.5)
+        return [7]
+
+    monkeypatch.setattr(hopfleet.client, "SIGN_OF_LIFE_S", 2.0)
+    slow, down = new_fleet(), new_fleet()
+    slow.versions, down.failure = slowly, OSError("cut off")
+    assert Client([serve(slow), serve(down)]).versions() == [7]

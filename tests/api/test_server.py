@@ -77,7 +77,10 @@ def test_every_described_operation_answers_as_described(url, fleet, monkeypatch)
         body = None if method == "get" else TRACE if "traces" in path else question
         response = fetch(url, route, body, Authorization=f"Bearer {fleet.grant('x', 'operate')}")
         assert response.status == 200, (route, response.body)
-        assert response.headers["Map-Version"] == ("2" if "{version}" in path else None)
+        is_from_map = re.search("{version}|/pairs|/traces", path)
+        assert response.headers["Map-Version"] == ("2" if is_from_map else None)
+        described = operation["responses"]["200"]["content"]
+        assert described.keys() & {response.headers.get_content_type(), "*/*"}, route
         if content := operation["responses"]["200"]["content"].get("application/json"):
             schema = content["schema"] | {"components": description["components"]}
             jsonschema.validate(json.loads(response.body), schema)
@@ -223,3 +226,11 @@ def test_history_spans_a_long_round_in_bounded_space(fleet):
     last.round.number += 1
     recorder.record(last)
     assert recorder.history().times == [last.time]
+
+
+def test_a_users_compressed_file_is_not_sent_for_the_maps(serve, maps, tmp_path):
+    copy = shutil.copytree(maps[1], tmp_path / "map")
+    (copy / "manifest.json.gz").write_bytes(b"an earlier round's")
+    url, header = serve(SavedMaps([copy])), {"Accept-Encoding": "gzip"}
+    sent = fetch(url, "/v1/maps/2/files/manifest.json", **header).body
+    assert sent == (copy / "manifest.json").read_bytes()

@@ -7,10 +7,12 @@ from msgspec import Meta
 
 from hopfleet.maps.answers import Kind
 
+HEALTH = "/healthz"
 VERSION_HEADER, ID_HEADER = "Map-Version", "Map-Id"  # on every answer that comes from a map
 
 STUDY_TIMEOUT_S = 1800.0  # for a question that goes through all paths of a large map
 # In one request or answer.
+MAX_ROWS = 10_000  # of a list
 MAX_PATHS, MAX_COMPARED, MAX_STRANDED = 20_000, 250_000, 1_000_000
 MAX_TRACED = 10_000  # pairs, by one command
 

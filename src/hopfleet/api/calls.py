@@ -1,7 +1,7 @@
 """Routes as typed functions: a signature gives the query, the body and the answer."""
 
 import inspect
-from collections.abc import Awaitable, Callable, Hashable
+from collections.abc import Awaitable, Callable, Hashable, Sequence
 from dataclasses import dataclass
 from typing import Any, TypeAlias, TypeVar
 
@@ -36,10 +36,10 @@ class Call:
     answered_from: int | None = None  # a map's version
     map_id: str = ""
 
-    async def version(self) -> int:
-        """Resolved once, so that one answer never mixes two maps."""
+    async def version(self, name: str = "") -> int:
+        """Of the named map, or the URL's. Resolved once, so that no answer mixes two maps."""
         if self.answered_from is None:
-            name = self.request.match_info["version"]
+            name = name or self.request.match_info["version"]
             self.answered_from, self.map_id = await self.library.identify(name)
         return self.answered_from
 
@@ -53,7 +53,10 @@ class Call:
 class Route:
     """After the Call, a handler takes the query's parameters, or the JSON `body`."""
 
-    def __init__(self, method: str, path: str, handler: Handler, timeout_s: float) -> None:
+    def __init__(
+        self, method: str, path: str, handler: Handler, timeout_s: float, media: Sequence[str]
+    ) -> None:
+        self.media = media  # the types of an answer that is no JSON
         self.method, self.path, self.handler, self.timeout_s = method, path, handler, timeout_s
         signature = inspect.signature(handler)
         _, *parameters = signature.parameters.values()
@@ -84,10 +87,14 @@ class Route:
 
 class Routes(list[Route]):
     def add(
-        self, path: str, method: str = "GET", timeout_s: float = TIMEOUT_S
+        self,
+        path: str,
+        method: str = "GET",
+        timeout_s: float = TIMEOUT_S,
+        media: Sequence[str] = (),
     ) -> Callable[[Handler], Handler]:
         def register(handler: Handler) -> Handler:
-            self.append(Route(method, path, handler, timeout_s))
+            self.append(Route(method, path, handler, timeout_s, media))
             return handler
 
         return register

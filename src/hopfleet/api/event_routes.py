@@ -50,7 +50,7 @@ async def event(call: Call) -> Event:
     raise web.HTTPNotFound(reason=f"event {wanted} has not happened, or is no longer kept")
 
 
-@route("/v1/events/stream", timeout_s=2 * STREAM_S)
+@route("/v1/events/stream", timeout_s=2 * STREAM_S, media=["text/event-stream"])
 async def event_stream(call: Call, after: After = 0) -> web.StreamResponse:
     """The same as server-sent events, as they come. `Last-Event-ID` overrules `after`."""
     try:

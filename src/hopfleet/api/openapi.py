@@ -6,14 +6,12 @@ from importlib.metadata import version
 from typing import Any
 
 import msgspec
-from aiohttp import web
 
 from hopfleet.api.answers import Problem
 from hopfleet.api.calls import Route
 
 _VARIABLE = re.compile(r"\{(\w+):((?:[^{}]|\{[^}]*\})+)\}")
 _REFERENCE = "#/components/schemas/{name}"
-_RAW = {web.Response: "text/plain", web.StreamResponse: "application/octet-stream"}
 
 
 def describe(routes: Sequence[Route]) -> dict[str, Any]:
@@ -35,8 +33,6 @@ def describe(routes: Sequence[Route]) -> dict[str, Any]:
 
 def _operation(route: Route, components: dict[str, Any]) -> dict[str, Any]:
     def content(kind: Any) -> dict[str, Any]:
-        if kind in _RAW:
-            return {_RAW[kind]: {}}
         (schema,), found = msgspec.json.schema_components([kind], ref_template=_REFERENCE)
         components.update(found)
         return {"application/json": {"schema": schema}}
@@ -50,6 +46,7 @@ def _operation(route: Route, components: dict[str, Any]) -> dict[str, Any]:
         {"name": name, "in": "query", "required": name in query["required"], "schema": schema}
         for name, schema in query["properties"].items()
     ]
+    answer = {each: {} for each in route.media} if route.media else content(route.answer)
     token: list[dict[str, list[str]]] = [{"token": []}]
     operation: dict[str, Any] = {
         "operationId": route.handler.__name__,
@@ -57,7 +54,7 @@ def _operation(route: Route, components: dict[str, Any]) -> dict[str, Any]:
         "parameters": in_path + in_query,
         "security": [{}, *token] if route.only_reads else token,
         "responses": {
-            "200": {"description": "The answer.", "content": content(route.answer)},
+            "200": {"description": "The answer.", "content": answer},
             "default": {"description": "Why there is none.", "content": content(Problem)},
         },
     }

@@ -15,7 +15,7 @@ from aiohttp.abc import AbstractStreamWriter
 from msgspec import Meta
 
 from hopfleet.api import answers, event_routes, metrics, trace_routes
-from hopfleet.api.answers import STUDY_TIMEOUT_S
+from hopfleet.api.answers import HEALTH, MAX_ROWS, STUDY_TIMEOUT_S
 from hopfleet.api.calls import CALLER, COMMANDS, Call, Routes
 from hopfleet.api.library import LOOKUP_TIMEOUT_S
 from hopfleet.core.errors import InputError
@@ -53,10 +53,9 @@ from hopfleet.maps.manifest import Manifest
 from hopfleet.maps.overview import overview
 from hopfleet.maps.reader import Map
 
-MAX_ROWS = 10_000
 MAX_DOWNLOAD_S = 3600.0  # or a stalled reader would keep its map from being pruned for good
 
-HEALTH = "/healthz"
+ARROW, JSON_LINES = "application/vnd.apache.arrow.stream", "application/jsonl"
 _MAP = "/v1/maps/{version:latest|[0-9]{1,12}|[0-9a-f]{32}}"
 
 Limit: TypeAlias = Annotated[int, Meta(ge=0, le=MAX_ROWS, description="The most rows in a list.")]
@@ -102,7 +101,7 @@ async def files(call: Call) -> answers.Files:
     return answers.Files(version, found)
 
 
-@route(f"{_MAP}/files/{{name:.+}}")
+@route(f"{_MAP}/files/{{name:.+}}", media=["*/*"])
 async def file(call: Call) -> web.StreamResponse:
     """One file, or a range of it. `latest` redirects to its number, so a retry cannot mix maps."""
     version, name = await call.version(), call.request.match_info["name"]
@@ -125,8 +124,10 @@ class _PinnedFile(web.FileResponse):
         self._pin = pin
 
     async def prepare(self, request: web.BaseRequest) -> AbstractStreamWriter | None:
+        # Or aiohttp would send a user's NAME.gz in place of NAME.
+        (headers := request.headers.copy()).popall("Accept-Encoding", None)
         async with self._pin, asyncio.timeout(MAX_DOWNLOAD_S):
-            return await super().prepare(request)
+            return await super().prepare(request.clone(headers=headers))
 
 
 @route(f"{_MAP}/names")
@@ -163,7 +164,7 @@ async def path(
     return await call.ask(question)
 
 
-@route(f"{_MAP}/paths", method="POST")
+@route(f"{_MAP}/paths", method="POST", media=[ARROW, JSON_LINES])
 async def paths(
     call: Call, body: answers.PathsRequest, format: Literal["arrow", "json"] = "arrow"
 ) -> web.StreamResponse:
@@ -173,7 +174,7 @@ async def paths(
         ids = map_.pair_ids(parse_pairs(body.pairs))
         if format == "arrow":
             return _arrow(path_table(map_, Pairs(*ids)))
-        return web.Response(body=b"".join(json_lines(map_, *ids)), content_type="application/jsonl")
+        return web.Response(body=b"".join(json_lines(map_, *ids)), content_type=JSON_LINES)
 
     return await call.library.work_through(question, [await call.version()])
 
@@ -181,7 +182,7 @@ async def paths(
 def _arrow(table: pa.Table) -> web.Response:
     with pa.ipc.new_stream(sink := BytesIO(), table.schema) as stream:
         stream.write_table(table)
-    return web.Response(body=sink.getvalue(), content_type="application/vnd.apache.arrow.stream")
+    return web.Response(body=sink.getvalue(), content_type=ARROW)
 
 
 @route(f"{_MAP}/path/history")
@@ -233,13 +234,20 @@ async def link_crossing(
 
 
 @route(f"{_MAP}/drain", method="POST", timeout_s=STUDY_TIMEOUT_S)
-async def drain(call: Call, body: answers.DrainRequest, limit: Limit = 100) -> Drain:
+async def drain(
+    call: Call,
+    body: answers.DrainRequest,
+    match: Match = "",
+    limit: Limit = 100,
+    offset: Offset = 0,
+) -> Drain:
     """What draining several routers and links at once would touch, exactly."""
     counts = await call.study(traffic.count_all, body.routers, body.links, True)
-    return await call.ask(traffic.listed_drain, body.routers, body.links, counts, limit)
+    page = limit, offset, match
+    return await call.ask(traffic.listed_drain, body.routers, body.links, counts, *page)
 
 
-@route(f"{_MAP}/drain/pairs", method="POST", timeout_s=STUDY_TIMEOUT_S)
+@route(f"{_MAP}/drain/pairs", method="POST", timeout_s=STUDY_TIMEOUT_S, media=[ARROW])
 async def stranded(
     call: Call, body: answers.DrainRequest, offset: Annotated[int, Meta(ge=0, lt=1 << 48)] = 0
 ) -> web.StreamResponse:
@@ -278,10 +286,12 @@ async def changes(
     far: Annotated[str, Meta(description="And then only its links with this one.")] = "",
     limit: Limit = 100,
     offset: Offset = 0,
+    moved_offset: Annotated[int, Meta(ge=0, description="The same, within each cause.")] = 0,
 ) -> Diff:
     """What changed since an earlier map."""
     only = Only(vantage, target, router, far)
-    return await call.library.study(diff, await _two_maps(call, since), limit, offset, only)
+    maps = await _two_maps(call, since)
+    return await call.library.study(diff, maps, limit, offset, only, moved_offset)
 
 
 @route(f"{_MAP}/diff/pairs", method="POST")
@@ -349,13 +359,13 @@ async def command(call: Call, body: answers.CommandRequest) -> Obeyed:
     )
 
 
-@route(HEALTH)
+@route(HEALTH, media=["text/plain"])
 async def health(call: Call) -> web.Response:
     """200 while this process serves, whatever the state of the fleet. It needs no token."""
     return web.Response(text="ok\n")
 
 
-@route("/metrics", timeout_s=2 * LOOKUP_TIMEOUT_S)
+@route("/metrics", timeout_s=2 * LOOKUP_TIMEOUT_S, media=["text/plain"])
 async def prometheus(call: Call) -> web.Response:
     """Metrics in Prometheus's text format."""
     facts = call.backend.status(), call.backend.latest(), call.backend.monitoring()

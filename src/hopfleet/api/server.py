@@ -13,14 +13,14 @@ from aiohttp.typedefs import Handler
 
 from hopfleet.api import openapi
 from hopfleet.api.access import Access
-from hopfleet.api.answers import ID_HEADER, VERSION_HEADER, Problem
+from hopfleet.api.answers import HEALTH, ID_HEADER, VERSION_HEADER, Problem
 from hopfleet.api.backend import Backend
 from hopfleet.api.calls import CALLER, Call, Route
 from hopfleet.api.connections import IDLE_S, IdleConnections
 from hopfleet.api.feed import Feed
 from hopfleet.api.history import SAMPLE_S, Recorder
 from hopfleet.api.library import LOOKUP_TIMEOUT_S, Library
-from hopfleet.api.routes import HEALTH, ROUTES
+from hopfleet.api.routes import ROUTES
 from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.maps.checksums import Damaged
 from hopfleet.net import join_address, split_address

@@ -10,11 +10,12 @@ from msgspec import Meta
 from hopfleet.api import answers, event_routes, live
 from hopfleet.api.calls import CALLER, Call, Routes
 from hopfleet.core import addresses
-from hopfleet.core.errors import HopfleetError, InputError
+from hopfleet.core.errors import InputError
 from hopfleet.events.touching import touched_pairs
 from hopfleet.inputs.fields import parse_prefix
 from hopfleet.inputs.targets import UNROUTABLE
 from hopfleet.maps.answers import Pair
+from hopfleet.maps.checksums import Damaged
 from hopfleet.maps.drains.examples import crossing_pairs
 
 Wanted: TypeAlias = Annotated[int, Meta(ge=1, le=answers.MAX_TRACED)]
@@ -33,8 +34,9 @@ async def trace(call: Call, body: answers.TraceRequest) -> answers.LiveTrace:
     except ValueError as error:
         raise InputError(str(error)) from None
     library, version, aim = call.library, 0, live.aim(None, body.vantage, wanted)
-    with suppress(web.HTTPNotFound, HopfleetError, TimeoutError):  # a trace needs no map
-        latest = (await library.latest()).version
+    # A trace needs no map. But one that cannot be looked up just now may have the pair.
+    with suppress(web.HTTPNotFound, Damaged):
+        latest = await call.version("latest")
         version, aim = latest, await library.ask(live.aim, latest, body.vantage, wanted)
     if aim.target in UNROUTABLE:
         text = addresses.text(aim.target)
@@ -48,7 +50,7 @@ async def trace(call: Call, body: answers.TraceRequest) -> answers.LiveTrace:
 @route("/v1/crossing/pairs")
 async def pairs_across(call: Call, router: str, far: str = "", limit: Wanted = 20) -> list[Pair]:
     """Some pairs of the latest map that cross a router, an AS or a block, or its link to `far`."""
-    version = (await call.library.latest()).version
+    version = await call.version("latest")
     return await call.library.study(crossing_pairs, [version], router, far, limit)
 
 
@@ -56,5 +58,5 @@ async def pairs_across(call: Call, router: str, far: str = "", limit: Wanted = 2
 async def pairs_touched(call: Call, limit: Wanted = 20) -> list[Pair]:
     """Some of the pairs that an event touches, by the map that it is a change from."""
     event = await event_routes.event(call)
-    version = await call.library.resolve(str(event.map or "latest"))
+    version = await call.version(str(event.map or "latest"))
     return await call.library.work_through(lambda it: touched_pairs(it, event, limit), [version])

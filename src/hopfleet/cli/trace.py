@@ -63,15 +63,15 @@ def trace(
     choices = list(filter(None, (target, pairs, crossing, event)))
     if len(choices) != 1 or bool(target) != bool(vantage):
         raise InputError("give one of --vantage NAME TARGET, --pairs, --crossing and --event")
-    if not (api and credentials):
+    if not api or (not credentials and (config or state)):
         fleet = find_fleet(config, state, "--api")
         api, credentials = api or fleet.apis, credentials or fleet.credentials
     if not api:
         raise InputError("a live trace goes through the HTTP API, and this fleet serves none")
-    connect = partial(Client, api, credentials)
+    client = Client(api, credentials)
     is_brief = not vantage or any(map(_is_pattern, vantage))
     if target and vantage:
-        agents = [each.name for each in connect().status().agents] if is_brief else []
+        agents = [each.name for each in client.status().agents] if is_brief else []
         wanted = [(name, target) for each in vantage for name in _matching(each, agents)]
     elif pairs:
         from hopfleet.inputs import read_pairs
@@ -80,12 +80,12 @@ def trace(
         listed = read_pairs(pairs)
         wanted = list(zip(listed.vantages, prefix_column(listed.keys).to_pylist(), strict=True))
     elif event:
-        wanted = connect().event_pairs(event, limit)
+        wanted = client.event_pairs(event, limit)
     else:
-        wanted = connect().crossing_pairs(crossing or "", limit=limit)
+        wanted = client.crossing_pairs(crossing or "", limit=limit)
     if not 0 < len(wanted) <= MAX_TRACED:
         raise InputError(f"that is {len(wanted):,} pairs, and a trace takes 1 to {MAX_TRACED:,}")
-    _trace_all(wanted, lambda *pair: connect().trace(*pair, thorough=thorough), is_brief, as_json)
+    _trace_all(wanted, partial(client.trace, thorough=thorough), is_brief, as_json)
 
 
 def _is_pattern(name: str) -> bool:

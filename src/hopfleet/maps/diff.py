@@ -28,10 +28,17 @@ _UNTOLD: answers.Kind = "unconfirmed"
 
 
 def diff(
-    old: Map, new: Map, limit: int = 100, offset: int = 0, only: Only = EVERYTHING
+    old: Map,
+    new: Map,
+    limit: int = 100,
+    offset: int = 0,
+    only: Only = EVERYTHING,
+    moved_offset: int = 0,
 ) -> answers.Diff:
-    """Each list has `limit` entries at most, from `offset` on."""
+    """Each list has `limit` entries at most, from `offset` on. Those within a cause start at
+    `moved_offset`."""
     comparison, page = Comparison(old, new), slice(offset, offset + limit)
+    within = slice(moved_offset, moved_offset + limit)
     both, missing = comparison.both, comparison.missing
     scope, findings = Scope(both, only), find_causes(comparison)
     tally = Tally(comparison, scope, findings)
@@ -73,7 +80,7 @@ def diff(
         old=old.manifest.version,
         new=new.manifest.version,
         cause_count=len(causes),
-        causes=[tally.cause(finding, pairs, limit) for finding, pairs in causes[page]],
+        causes=[tally.cause(finding, pairs, within) for finding, pairs in causes[page]],
         appeared=links(both.new, np.append(blamed[both.new], others(both.new, absent[both.new]))),
         first_seen=links(both.new, unsought[both.new]),
         gone=links(both.old, blamed[both.old]),

@@ -61,10 +61,17 @@ def count_all(map_: Map, routers: Sequence[str], links: Sequence[Ends], exact: b
 
 
 def listed_drain(
-    map_: Map, routers: Sequence[str], links: Sequence[Ends], counts: Counts, limit: int
+    map_: Map,
+    routers: Sequence[str],
+    links: Sequence[Ends],
+    counts: Counts,
+    limit: int,
+    offset: int = 0,
+    match: str = "",
 ) -> Drain:
-    traffic = listed(map_, ", ".join([*routers, *map(" <> ".join, links)]), counts, limit)
-    pairs = [Pair(**row) for row in stranded(map_, counts, limit).to_pylist()]
+    subject = ", ".join([*routers, *map(" <> ".join, links)])
+    traffic = listed(map_, subject, counts, limit, offset, match)
+    pairs = [Pair(**row) for row in stranded(map_, counts, limit, offset).to_pylist()]
     return Drain(**asdict(traffic), stranded=pairs)
 
 

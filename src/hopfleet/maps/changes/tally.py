@@ -76,7 +76,7 @@ class Tally:
         )
         return users_of(new, senders, targets, len(scope.prefixes), page)
 
-    def cause(self, finding: Finding, pairs: set[int], limit: int) -> answers.Cause:
+    def cause(self, finding: Finding, pairs: set[int], page: slice) -> answers.Cause:
         culprit, map_ = finding.culprit, finding.culprit.side.map
         kinds: tuple[answers.CauseKind, ...] = "link_down", "link_up", "router_down", "router_up"
         links = map_.links(culprit.rows)
@@ -84,7 +84,7 @@ class Tally:
             kind=kinds[2 * culprit.is_router + (culprit.side is self._both.new)],
             links=links,
             alternatives=[link for each in finding.alternatives for link in map_.links(each.rows)],
-            moved=self.users(list(pairs), slice(limit)),
+            moved=self.users(list(pairs), page),
         )
 
     def changed_pairs(self, page: slice) -> list[answers.PairChanges]:
