@@ -1,7 +1,10 @@
 """A drain counts the branches that a list of hops hides, and no way round that is not known."""
 
+from collections import Counter
+
 import pytest
 
+from bench.drains import Truth, drains, tally
 from hopfleet.core.addresses import text
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Hashed
@@ -10,6 +13,7 @@ from hopfleet.maps import render, traffic
 from hopfleet.maps.drains import usage
 from hopfleet.maps.explain import detailed_route
 from hopfleet.maps.reader import Map
+from tests.support.lab import tiny
 from tests.support.maps import Sketch, ip
 
 PAIRS = 18
@@ -106,4 +110,38 @@ def test_a_router_that_no_trace_met_is_not_called_idle(tmp_path):
     sketch = Sketch(1, vantages=1, inventory={"mute": [50]})
     sketch.route(0, 0, [1, None, 3])
     lines = list(render.traffic(traffic.through_router(sketch.build(tmp_path), "mute")))
-    assert lines == ["mute: no trace met it, so the map cannot tell what crosses it"]
+    assert lines[0] == "mute: no trace met it, so the map cannot tell what crosses it"
+
+
+def test_it_is_not_dropped_from_a_drain_of_several(tmp_path):
+    sketch = Sketch(1, vantages=1, inventory={"mute": [50]})
+    sketch.route(0, 0, [1, None, 3])
+    answer = traffic.drain(sketch.build(tmp_path), [ip(1), "mute"])
+    assert answer.doubts.unmet == ["mute"]
+    assert "mute: no trace met it, so the map cannot tell what crosses it" in render.drain(answer)
+
+
+@pytest.mark.parametrize("most_paths", [usage.MAX_PATHS, 0], ids=["exact", "estimate"])
+def test_pairs_that_a_cancelled_round_left_out_are_counted_apart(tmp_path, monkeypatch, most_paths):
+    monkeypatch.setattr(usage, "MAX_PATHS", most_paths)
+    sketch = Sketch(4, vantages=1)
+    sketch.route(0, 0, [1, 2, 3])
+    sketch.add("settled", [0], True)
+    answer = traffic.through_router(sketch.build(tmp_path, 2, cancelled=True), ip(2))
+    assert (answer.pairs, answer.doubts.pairs_unknown, answer.map, answer.partial) == (
+        1,
+        3,
+        2,
+        True,
+    )
+    *_, untold, source = render.traffic(answer)
+    assert "3 more paths" in untold and source.startswith("from map 2, which is partial")
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_no_way_round_is_seen_that_does_not_exist(tmp_path, seed):
+    network = tiny(seed, prefixes=300)
+    map_ = Map(simulate(network, network.job(), tmp_path, seed=seed).map_dir)
+    found = sum((tally(*each[1:]) for each in drains(network, map_, Truth(network), 60)), Counter())
+    assert found["seen"] > 20 and not found["falsely seen"], found
+    assert found["missed"] + found["falsely inferred"] < 0.03 * found["stranded"], found

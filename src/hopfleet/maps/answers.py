@@ -1,6 +1,6 @@
 """What a map's questions return. These are also the JSON of the CLI and the HTTP API."""
 
-from typing import Literal, TypeAlias
+from typing import Literal, TypeAlias, TypedDict
 
 import msgspec
 
@@ -15,6 +15,13 @@ Change: TypeAlias = Literal["first", "same", "rerouted", "unconfirmed", "unknown
 Kind: TypeAlias = Literal["path", "branch", "ending", "latency", "unconfirmed"]
 CauseKind: TypeAlias = Literal["link_down", "link_up", "router_down", "router_up"]
 Scope: TypeAlias = Literal["other_trees", "tree", "prefix"]
+
+
+class Source(TypedDict):
+    """The fields by which an answer names its map."""
+
+    map: int
+    partial: bool  # its round was cancelled, or an outage left something missing
 
 
 class Support(msgspec.Struct, frozen=True, gc=False):
@@ -98,6 +105,8 @@ class DetailedRoute(msgspec.Struct):
     slowest_hop: int | None = None  # the one whose link adds the most delay
     as_path: list[int] = []  # along the first address of each hop, and then the prefix's origin
     events: list[Event] = []  # that have touched it since its round began; no part of the map
+    map: int = 0
+    partial: bool = False
 
 
 class Link(msgspec.Struct):
@@ -117,6 +126,8 @@ class Neighbourhood(msgspec.Struct):
     last_hop_of: int  # prefixes
     incoming: list[Link]
     outgoing: list[Link]
+    map: int = 0
+    partial: bool = False
 
 
 class Share(msgspec.Struct):
@@ -143,6 +154,16 @@ class WayRound(msgspec.Struct):
     not_looked_for: Users  # those of the sole pairs whose tree had too few flows there to show one
 
 
+class Doubts(msgspec.Struct):
+    """What the map cannot tell. None of these pairs is in the answer's other counts."""
+
+    unmet: list[str] = []  # the named routers that no trace met; any pair may cross those
+    aliases: list[str] = []  # unconfirmed addresses that may be the named routers'
+    pairs_by_alias: int = 0  # that cross if they are
+    sole_by_alias: int = 0  # those of them with no other known branch
+    pairs_unknown: int = 0  # further ones, a part of whose path is unknown
+
+
 class Traffic(Users):
     """The pairs with a branch across a router or a link."""
 
@@ -151,6 +172,9 @@ class Traffic(Users):
     sole: Users  # those of them with no other known branch
     way_round: WayRound
     reverse: int = 0  # those that cross a link only from its far end to its near one
+    doubts: Doubts = msgspec.field(default_factory=Doubts)
+    map: int = 0
+    partial: bool = False
 
 
 class Pair(msgspec.Struct):
@@ -193,6 +217,9 @@ class AutonomousSystem(msgspec.Struct):
     exact: bool  # else pairs are estimated from a sample
     neighbour_count: int
     neighbours: list[AsNeighbour]  # busiest first
+    pairs_unknown: int = 0  # a part of whose path is unknown, so that any count may lack them
+    map: int = 0
+    partial: bool = False
 
 
 class GraphNode(msgspec.Struct):
@@ -220,6 +247,8 @@ class Overview(msgspec.Struct):
     pairs: int  # in the map
     ases: Graph
     routers: Graph
+    map: int = 0
+    partial: bool = False
 
 
 class UnfinishedTarget(msgspec.Struct):
@@ -234,6 +263,8 @@ class Unfinished(msgspec.Struct):
     count: int
     reasons: dict[str, int]
     targets: list[UnfinishedTarget]
+    map: int = 0
+    partial: bool = False
 
 
 class UnseenRouter(msgspec.Struct):
@@ -258,6 +289,8 @@ class Watched(msgspec.Struct):
     count: int
     in_doubt: int  # paths that are unfinished or have an unmeasured hop; these are listed first
     paths: list[WatchedPath]
+    map: int = 0
+    partial: bool = False
 
 
 class LinkChanges(msgspec.Struct):
@@ -285,8 +318,8 @@ class Reroute(msgspec.Struct):
     """Pairs whose paths now part after `at`, or at the vantage when it is null."""
 
     at: Interface | None
-    before: Interface
-    after: Interface
+    before: Interface | None  # null if the path ended at `at`
+    after: Interface | None  # or if it does now
     pairs: int  # among those compared
     vantage: str  # an example
     prefix: str
@@ -357,6 +390,7 @@ class Diff(msgspec.Struct):
     pairs_unconfirmed: int  # their paths differ, but no measurements contradict each other
     unconfirmed_count: int
     unconfirmed: list[Reroute]
+    partial: list[int] = []  # those of the two maps that are
 
 
 class PathVersion(msgspec.Struct):
@@ -373,6 +407,7 @@ class PathVersion(msgspec.Struct):
     gained: list[str] = []
     rtt_ms_before: float | None = None  # only with `latency`
     rtt_ms_after: float | None = None
+    partial: bool = False  # the map is
 
 
 class PathHistory(msgspec.Struct):

@@ -32,7 +32,8 @@ def autonomous_system(
     groups[:2, :-1] = side, np.where(side == NONE, NONE, 2 * len(others) + side // 2)
     groups[2, [*crossing.searchsorted(rows), -1]] = first_link + np.arange(len(rows) + 1)
     parts = [*names.parts(crossing), Part(names.with_reply_sources(own))]
-    pairs, exact = count_loads(index, len(map_.vantages), parts, groups, exact, _behind(index, own))
+    behind = _behind(index, own)
+    pairs, exact, unknown = count_loads(index, len(map_.vantages), parts, groups, exact, behind)
 
     def border(side: int) -> Border:
         found = np.flatnonzero(sides[rows] == side)
@@ -55,6 +56,8 @@ def autonomous_system(
         exact=exact,
         neighbour_count=len(others),
         neighbours=neighbours,
+        pairs_unknown=unknown,
+        **map_.source,
     )
 
 

@@ -66,7 +66,7 @@ def detailed_route(map_: Map, vantage: str, target: str, explain: bool = False) 
     return DetailedRoute(
         vantage,
         prefix=map_.prefix_texts(np.array([prefix]))[0],
-        asn=int(prefixes.asn[prefix]) or None,
+        asn=int(map_.announcements.of_targets(np.array([prefix]))[0]) or None,
         status="traced" if is_traced(prefixes.ending[prefix]) else "unfinished",
         ending=ending_word(own_end.ending, map_.manifest.cancelled),
         code=own_end.code,
@@ -77,6 +77,7 @@ def detailed_route(map_: Map, vantage: str, target: str, explain: bool = False) 
         borrowed=is_borrowed,
         basis=basis_words(index.bases.basis, np.array([prefix]))[0],
         candidates=map_.texts(candidates_of(index.bases, prefix)),
+        **map_.source,
     )
 
 

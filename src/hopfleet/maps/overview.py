@@ -41,6 +41,7 @@ def overview(map_: Map, limit: int = 40) -> Overview:
         total,
         ases=_graph(map_, ases, busiest(ases), system),
         routers=_graph(map_, routers, busiest(routers), router),
+        **map_.source,
     )
 
 

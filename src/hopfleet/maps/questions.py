@@ -43,6 +43,7 @@ def neighbourhood(map_: Map, name_or_address: str) -> Neighbourhood:
         last_hop_of=int(own[last_hops[last_hops != NONE]].sum()),
         incoming=map_.links(map_.physical_links(own[links.far])),
         outgoing=map_.links(map_.physical_links(own[links.near])),
+        **map_.source,
     )
 
 
@@ -84,6 +85,7 @@ def unfinished(
                 map_.prefix_texts(shown), *(column.tolist() for column in columns), strict=True
             )
         ],
+        **map_.source,
     )
 
 
@@ -122,7 +124,9 @@ def watched(map_: Map, limit: int = 100, offset: int = 0, match: str = "") -> Wa
     shown = np.argsort(sure, kind="stable")[first:end]
     paths = [_watched(map_, found[n], own[n], traced[n]) for n in shown]
     in_doubt = len(gone) + int((~sure).sum())
-    return Watched(len(gone) + len(found), in_doubt, gone[offset : offset + limit] + paths)
+    return Watched(
+        len(gone) + len(found), in_doubt, gone[offset : offset + limit] + paths, **map_.source
+    )
 
 
 class _OwnTrace(NamedTuple):

@@ -16,7 +16,7 @@ from hopfleet.core.job import Job, Prefix
 from hopfleet.core.prefix_table import MASKS, PrefixTable, keys_of
 from hopfleet.core.pruning import HOPS, PRUNED
 from hopfleet.inputs import PairList, parse_prefix
-from hopfleet.maps.answers import Interface, Link
+from hopfleet.maps.answers import Interface, Link, Source
 from hopfleet.maps.arrays import (
     NONE,
     Array,
@@ -66,6 +66,10 @@ class Map:
         self._targets = PrefixTable(self.index.prefixes.key, self.index.prefixes.order)
         self.announcements = Announcements(self.index, fleet.origins)
         self.vantage_ids = {vantage.name: n for n, vantage in enumerate(self.vantages)}
+
+    @property
+    def source(self) -> Source:
+        return Source(map=self.manifest.version, partial=self.manifest.partial)
 
     @contextmanager
     def _opening(self) -> Iterator[None]:

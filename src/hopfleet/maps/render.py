@@ -5,6 +5,7 @@ from collections.abc import Iterable, Iterator, Sequence, Sized
 from hopfleet.maps import answers
 
 _ESTIMATED = "Estimated from a sample of the paths; --exact counts them all."
+PARTIAL = "which is partial: its round was cancelled, or met an outage"
 _NO_ADDRESS = {"silent": "*", "unknown": "?"}
 _SCOPES = {"prefix": "this prefix", "tree": "its tree", "other_trees": "other trees"}
 _ENDINGS = {
@@ -75,6 +76,10 @@ def counted(number: int, one: str, many: str = "") -> str:
     return f"{number:,} {one if number == 1 else many or one + 's'}"
 
 
+def source(version: int, is_partial: bool) -> str:
+    return f"from map {version}" + f", {PARTIAL}" * is_partial
+
+
 def _evidence(hop: answers.Hop | answers.DetailedHop) -> str:
     if hop.support:
         flows = counted(hop.support.flows, "flow")
@@ -124,6 +129,7 @@ def detailed_route(answer: answers.DetailedRoute, explain: bool) -> Iterator[str
         delay = _one_way(answer.hops[answer.slowest_hop - 1].delay_ms)
         yield f"slowest link: to hop {answer.slowest_hop}, {delay or 'by an unknown amount'}"
     yield from basis(answer.basis, answer.candidates)
+    yield source(answer.map, answer.partial)
 
 
 def hop_rows(hop: answers.DetailedHop) -> Iterator[Sequence[object]]:
@@ -172,8 +178,26 @@ def more(count: int, shown: Sized) -> Iterator[str]:
 
 
 def traffic(answer: answers.Traffic) -> Iterator[str]:
+    yield from _crossing(answer)
+    yield from doubts(answer)
+
+
+def doubts(answer: answers.Traffic) -> Iterator[str]:
+    found, about = answer.doubts, "about " * (not answer.exact)
+    for name in found.unmet if answer.pairs else [answer.subject]:
+        yield f"{name}: no trace met it, so the map cannot tell what crosses it"
+    if found.aliases:
+        yield f"unconfirmed aliases, which count as no way round: {' '.join(found.aliases)}"
+    if found.pairs_by_alias:
+        paths, sole = counted(found.pairs_by_alias, "more path"), f"{found.sole_by_alias:,}"
+        yield f"cannot tell of {about}{paths} across such aliases, {sole} with no other way"
+    if found.pairs_unknown:
+        yield f"cannot tell of {about}{counted(found.pairs_unknown, 'more path')} with unknown hops"
+    yield source(answer.map, answer.partial)
+
+
+def _crossing(answer: answers.Traffic) -> Iterator[str]:
     if not answer.pairs:
-        yield f"{answer.subject}: no trace met it, so the map cannot tell what crosses it"
         return
     about, at_least = ("", "") if answer.exact else ("about ", "at least ")
     parts = {
@@ -199,10 +223,11 @@ def traffic(answer: answers.Traffic) -> Iterator[str]:
 
 
 def drain(answer: answers.Drain) -> Iterator[str]:
-    yield from traffic(answer)
+    yield from _crossing(answer)
     yield from ["pairs with no other known way"] * bool(answer.sole.pairs)
     yield from table((pair.vantage, pair.prefix) for pair in answer.stranded)
     yield from more(answer.sole.pairs, answer.stranded)
+    yield from doubts(answer)
 
 
 def autonomous_system(answer: answers.AutonomousSystem) -> Iterator[str]:
@@ -223,6 +248,9 @@ def autonomous_system(answer: answers.AutonomousSystem) -> Iterator[str]:
                 yield from (f"  {line}" for line in more(border.link_count, rows))
     yield from more(answer.neighbour_count, answer.neighbours)
     yield from [_ESTIMATED] * (not answer.exact)
+    if answer.pairs_unknown:
+        yield f"cannot tell all of {paths(answer.pairs_unknown)} with unknown hops"
+    yield source(answer.map, answer.partial)
 
 
 def neighbourhood(answer: answers.Neighbourhood) -> Iterator[str]:
@@ -233,6 +261,7 @@ def neighbourhood(answer: answers.Neighbourhood) -> Iterator[str]:
     for direction, links in (("in", answer.incoming), ("out", answer.outgoing)):
         yield f"{counted(len(links), 'link')} {direction}"
         yield from link_lines(links)
+    yield source(answer.map, answer.partial)
 
 
 def unfinished(answer: answers.Unfinished) -> Iterator[str]:
@@ -250,6 +279,7 @@ def unfinished(answer: answers.Unfinished) -> Iterator[str]:
         for target in answer.targets
     )
     yield from more(answer.count, answer.targets)
+    yield source(answer.map, answer.partial)
 
 
 def unseen(routers: list[answers.UnseenRouter], inventory: int) -> Iterator[str]:
@@ -276,3 +306,4 @@ def watched(answer: answers.Watched) -> Iterator[str]:
         for path in answer.paths
     )
     yield from more(answer.count, answer.paths)
+    yield source(answer.map, answer.partial)

@@ -1,25 +1,23 @@
 """What a drain would touch: the vantages and prefixes with a branch across a router or a link."""
 
 from collections.abc import Sequence
-from typing import TypeAlias
+from dataclasses import replace
 
 import numpy as np
 import pyarrow as pa
 from msgspec.structs import asdict
 
 from hopfleet.core.errors import InputError
-from hopfleet.maps.answers import Drain, Pair, Share, Traffic, Users, WayRound
+from hopfleet.maps.answers import Doubts, Drain, Pair, Share, Traffic, Users, WayRound
 from hopfleet.maps.arrays import Array
-from hopfleet.maps.drains.naming import Names
-from hopfleet.maps.drains.subjects import ANY, REVERSE, SEEN_ROUND, SOLE, Part, Subject
+from hopfleet.maps.drains.naming import Ends, named_subject
+from hopfleet.maps.drains.subjects import ANY, BY_ALIAS, REVERSE, SEEN_ROUND, SOLE
 from hopfleet.maps.drains.usage import Counts, count
 from hopfleet.maps.listing import matching_names, matching_prefixes
 from hopfleet.maps.reader import Map
 from hopfleet.maps.spelling import prefix_column
 
 MAX_DRAINED = 1000
-
-Ends: TypeAlias = tuple[str, str]
 
 
 def through_router(
@@ -53,11 +51,9 @@ def count_link(map_: Map, near: str, far: str, exact: bool = False) -> Counts:
 def count_all(map_: Map, routers: Sequence[str], links: Sequence[Ends], exact: bool) -> Counts:
     if not 0 < len(routers) + len(links) <= MAX_DRAINED:
         raise InputError(f"a drain takes from 1 to {MAX_DRAINED:,} routers and links")
-    names = Names(map_)
-    parts = [Part(names.addresses(name)) for name in routers]
-    parts += [part for ends in links for part in names.link(*ends)]
-    parts.sort(key=lambda part: part.is_back)
-    return count(map_.index, len(map_.vantages), Subject(map_.index, parts), exact)
+    subject, unmet, aliases = named_subject(map_, routers, links)
+    counts = count(map_.index, len(map_.vantages), subject, exact)
+    return replace(counts, unmet=unmet, aliases=aliases)
 
 
 def listed_drain(
@@ -111,6 +107,12 @@ def listed(
         sole=sole,
         way_round=way_round,
         reverse=int(counts.by_vantage[REVERSE].sum()),
+        doubts=Doubts(
+            list(counts.unmet),
+            list(counts.aliases),
+            *counts.by_vantage[BY_ALIAS:].sum(axis=1).tolist(),
+        ),
+        **map_.source,
     )
 
 

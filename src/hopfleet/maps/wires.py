@@ -4,7 +4,19 @@ import numpy as np
 
 from hopfleet.core.addresses import share_a_link
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import Array, components, neighbours, packed
+from hopfleet.maps.arrays import NONE, Array, components, neighbours, packed
+
+
+def possible_routers(index: ix.Index) -> Array:
+    """By address: equal for all that may be one router, by their links or their budget."""
+    table, ids = index.addresses, np.arange(len(index.addresses.router))
+    ties = [
+        np.asarray(each) for each in (table.router, index.nodes.node, index.identities.identity)
+    ]
+    tied = np.concatenate([ids[: len(each)] for each in ties])
+    group, is_listed = components(len(ids), tied, np.concatenate(ties)), table.inventory[:] != NONE
+    ids[group[is_listed]] = ties[0][is_listed]  # two listed routers are never one
+    return np.where(is_listed, ties[0], ids[group])
 
 
 class Wires:

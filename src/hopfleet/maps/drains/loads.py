@@ -8,7 +8,7 @@ import numpy as np
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, distinct, in_threads
 from hopfleet.maps.drains import usage
-from hopfleet.maps.drains.subjects import Part, Subject
+from hopfleet.maps.drains.subjects import Part, Subject, has_unknown_part
 from hopfleet.maps.inference.classes import Classes
 from hopfleet.maps.inference.engine import Pairs
 from hopfleet.maps.inference.walk import chunks
@@ -19,6 +19,7 @@ SAMPLED_PAIRS = 50_000  # toward the favoured prefixes, and as many toward the o
 class Loads(NamedTuple):
     pairs: Array  # by group
     exact: bool
+    unknown: int  # pairs, a part of whose path is
 
 
 def count_loads(
@@ -39,7 +40,8 @@ def count_loads(
         crossed = subject.crossings(pairs)
         keys = distinct(ix.pair_key(ix.high(crossed), groups[:, ix.low(crossed)]).ravel())
         keys = keys[keys != NONE]
-        return np.bincount(ix.low(keys), weights[ix.high(keys)], count)
+        unknown = weights[has_unknown_part(index, pairs)].sum()
+        return np.append(np.bincount(ix.low(keys), weights[ix.high(keys)], count), unknown)
 
     classes = Classes(index, np.arange(vantages))
     if exact := exact or classes.most_paths <= usage.MAX_PATHS:
@@ -48,7 +50,8 @@ def count_loads(
         is_favoured = np.zeros(len(classes.numbers), bool) if favoured is None else favoured
         samples = [_sample(vantages, np.flatnonzero(each)) for each in (is_favoured, ~is_favoured)]
         sums = in_threads(lambda each: add_up(*each), samples[0] + samples[1])
-    return Loads(sum(sums, np.zeros(count)).round().astype(np.int64), exact)
+    totals = sum(sums, np.zeros(count + 1)).round().astype(np.int64)
+    return Loads(totals[:-1], exact, int(totals[-1]))
 
 
 def _sample(vantages: int, prefixes: Array) -> list[tuple[Pairs, Array]]:

@@ -1,34 +1,46 @@
 """From what users call a router, an AS, a block or a link to the parts of a subject."""
 
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from functools import cached_property
+from typing import NamedTuple, TypeAlias
 
 import numpy as np
 
 from hopfleet.core.errors import InputError
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import Array, distinct
-from hopfleet.maps.drains.subjects import Part
+from hopfleet.maps.drains.subjects import Part, Subject
 from hopfleet.maps.reader import Map
-from hopfleet.maps.wires import Wires
+from hopfleet.maps.wires import Wires, possible_routers
+
+Ends: TypeAlias = tuple[str, str]
 
 _AS = re.compile(r"AS([0-9]{1,10})", re.IGNORECASE)
 
 
 class Names:
-    def __init__(self, map_: Map) -> None:
+    """A router has its listed and confirmed addresses or, if `generous`, all that may be its."""
+
+    def __init__(self, map_: Map, generous: bool = False) -> None:
         self._map, self._index = map_, map_.index
+        self._router = possible_routers(map_.index) if generous else map_.index.addresses.router
         self._listed = {router.name for router in map_.inventory}
 
     def addresses(self, name: str) -> Array:
         """Those of a router, of an AS's routers or within a block, with all reply sources."""
-        router = self._index.addresses.router
         if not self._is_group(name):
-            return self.with_reply_sources(np.flatnonzero(router == self._map.router_id(name)))
-        number = _AS.fullmatch(name)
-        own = self._map.operated_by(int(number[1])) if number else self._map.interfaces_in(name)
-        return self.with_reply_sources(own)
+            own = np.array([self._map.router_id(name)])
+        elif number := _AS.fullmatch(name):
+            own = self._map.operated_by(int(number[1]))
+        else:
+            return self.with_reply_sources(self._map.interfaces_in(name))
+        return self.with_reply_sources(np.flatnonzero(np.isin(self._router, self._router[own])))
+
+    def subjects(self, routers: Sequence[str], links: Sequence[Ends]) -> list[Part]:
+        parts = [Part(self.addresses(name)) for name in routers]
+        parts += [part for ends in links for part in self.link(*ends)]
+        return sorted(parts, key=lambda part: part.is_back)
 
     def with_reply_sources(self, ids: Array) -> Array:
         """A tree holds one reply source of a router for all vantages."""
@@ -73,9 +85,31 @@ class Names:
     @cached_property
     def _wires(self) -> Wires:
         index = self._index
-        return Wires(index, np.arange(len(index.links.far)), index.addresses.router)
+        return Wires(index, np.arange(len(index.links.far)), self._router)
 
     @cached_property
     def _reply_sources(self) -> tuple[Array, Array]:
         keys = distinct(ix.pair_key(ix.low(self._index.faces.key), self._index.faces.face))
         return ix.high(keys), ix.low(keys)
+
+
+class Named(NamedTuple):
+    subject: Subject
+    unmet: list[str]  # the routers that answered no trace
+    aliases: list[str]  # further addresses that may be the subject's
+
+
+def named_subject(map_: Map, routers: Sequence[str], links: Sequence[Ends]) -> Named:
+    index = map_.index
+    sure, wide = (Names(map_, generous).subjects(routers, links) for generous in (False, True))
+    is_met = index.replies.counts(len(index.addresses.router)) > 0
+    others = np.setdiff1d(_addresses_of(wide), _addresses_of(sure))
+    aliases = map_.texts(others[is_met[others]])
+    wider = Subject(index, wide) if aliases or len(wide) != len(sure) else None
+    own = zip(routers, sure, strict=False)
+    unmet = [name for name, part in own if not is_met[part.far].any()]
+    return Named(Subject(index, sure, wider), unmet, aliases)
+
+
+def _addresses_of(parts: Sequence[Part]) -> Array:
+    return np.concatenate([ends for part in parts for ends in part[:2] if ends is not None])

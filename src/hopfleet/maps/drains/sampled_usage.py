@@ -14,6 +14,7 @@ from hopfleet.maps.arrays import NONE, Array, distinct, find, spans
 from hopfleet.maps.drains.candidates import Candidates, Touches
 from hopfleet.maps.drains.subjects import (
     ANY,
+    BY_ALIAS,
     REVERSE,
     ROWS,
     SEEN_ROUND,
@@ -37,6 +38,7 @@ def estimate(index: ix.Index, vantages: int, subject: Subject) -> tuple[Array, A
     tally.add_trees()
     tally.add_probed()
     by_prefix = tally.by_prefix + np.where(tally.trees == NONE, 0, tally.by_tree[:, tally.trees])
+    tally.draw_doubts()
     return (
         _tidy(tally.by_vantage, ix.low(tally.seen), len(tally.trees)),
         _tidy(by_prefix, ix.high(tally.seen), vantages),
@@ -118,6 +120,15 @@ class _Tally:
             for row, changes in enumerate(own):
                 np.add.at(self.by_vantage[row], vantages, changes * stride)
                 np.add.at(self.by_prefix[row], prefixes, changes)
+
+    def draw_doubts(self) -> None:
+        """The pairs of which the map cannot tell may lie anywhere, so they are drawn from all."""
+        total = self._vantages * len(self.trees)
+        drawn = np.random.default_rng(0).choice(total, min(total, MAX_PROBED), replace=False)
+        prefixes, vantages = np.divmod(np.sort(drawn), self._vantages)
+        found = self._subject.judge(Pairs(vantages, prefixes)) * (total / len(drawn))
+        for row in range(BY_ALIAS, ROWS):
+            self.by_vantage[row] = np.bincount(vantages, found[row], self._vantages)
 
     def _surroundings(self) -> Array:
         """The addresses by which a spine that misses the subject may yet lead to it."""

@@ -11,19 +11,25 @@ from hopfleet.maps.arcs import far_of, rows_under
 from hopfleet.maps.arrays import NONE, Array, distinct, find, in_threads
 from hopfleet.maps.inference import _engine
 from hopfleet.maps.inference.engine import Pairs, engine_of, numbers
-from hopfleet.maps.inference.walk import UNKNOWN, chunks
+from hopfleet.maps.inference.walk import UNKNOWN, as_cells, chunks, is_complete
 from hopfleet.topology.rules import flows_needed
 
 # The rows of what is counted: pairs with a branch across; with no other; with no other looked for;
-# with a way round that a flow of their own took; and with only a way back across.
-ROWS = 5
-ANY, SOLE, UNSEARCHED, SEEN_ROUND, REVERSE = range(ROWS)
+# with a way round that a flow of their own took; and with only a way back across. Then, of the
+# others: those that cross if some unconfirmed aliases are true; that then have no other way; and
+# the rest whose path is not known in full.
+ROWS = 8
+ANY, SOLE, UNSEARCHED, SEEN_ROUND, REVERSE, BY_ALIAS, SOLE_BY_ALIAS, UNTOLD = range(ROWS)
 SEARCHED_FLOWS = flows_needed(1, 0.05)  # across the subject, after which an even fork would show
 
 
 def mask(chosen: Array) -> Array:
     """Addresses, padded so that a path's negative markers index False."""
     return np.pad(chosen, (0, -UNKNOWN))
+
+
+def has_unknown_part(index: ix.Index, pairs: Pairs) -> Array:
+    return ~is_complete(as_cells(engine_of(index).spines(pairs, True)[0]))
 
 
 class Part(NamedTuple):
@@ -35,10 +41,15 @@ class Part(NamedTuple):
 
 
 class Subject:
-    """Its keys are (address, position of a part), in order. Ways back come last."""
+    """Its keys are (address, position of a part), in order. Ways back come last.
 
-    def __init__(self, index: ix.Index, parts: Sequence[Part]) -> None:
-        self._index, self._engine = index, engine_of(index)
+    The `wider` one also has the addresses that may be its routers'. Those are no way round.
+    """
+
+    def __init__(
+        self, index: ix.Index, parts: Sequence[Part], wider: "Subject | None" = None
+    ) -> None:
+        self._index, self._engine, self._wider = index, engine_of(index), wider
         self._is_back = np.array([*(part.is_back for part in parts), False])  # the last for NONE
         self._routers = _keys([part.far if part.near is None else None for part in parts])
         self._far = _keys([None if part.near is None else part.far for part in parts])
@@ -58,8 +69,18 @@ class Subject:
 
     def judge(self, pairs: Pairs) -> Array:
         """Whether each is in each of the ROWS."""
+        found = self._ways(pairs)
+        if self._wider:
+            wide = self._wider._ways(pairs)
+            found[[SOLE, UNSEARCHED]] |= wide[[SOLE, UNSEARCHED]] & found[ANY] & ~found[SOLE]
+            found[SEEN_ROUND] &= wide[SEEN_ROUND]
+            found[[BY_ALIAS, SOLE_BY_ALIAS]] = wide[[ANY, SOLE]] & ~found[ANY]
+        found[UNTOLD] = has_unknown_part(self._index, pairs) & ~found[ANY] & ~found[BY_ALIAS]
+        return found
+
+    def _ways(self, pairs: Pairs) -> Array:
         verdicts, flows, parts = map(numbers, self._engine.ways_round(pairs, self._roles))
-        found = np.empty((ROWS, len(verdicts)), bool)
+        found = np.zeros((ROWS, len(verdicts)), bool)
         found[ANY] = verdicts != _engine.NOT_CROSSING
         found[SOLE] = verdicts == _engine.NO_WAY_ROUND
         found[UNSEARCHED] = found[SOLE] & (flows < SEARCHED_FLOWS)

@@ -1,5 +1,6 @@
 """How many pairs have a known branch across some routers or links, or replies that show them."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -36,6 +37,8 @@ class Counts:
     by_vantage: Array
     by_prefix: Array
     sole: SolePairs | None  # unless they are estimates
+    unmet: Sequence[str] = ()  # this and the next as in `answers.Doubts`
+    aliases: Sequence[str] = ()
 
 
 def count(index: ix.Index, vantages: int, subject: Subject, exact: bool) -> Counts:

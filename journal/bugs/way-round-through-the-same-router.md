@@ -1,0 +1,22 @@
+# A drain's way round led through the drained router
+
+## Who found it
+An independent test of the questions, the API and the client.
+
+## How it showed
+On `small`, seed 7701, a link's drain stranded none of 1,684 pairs, and called 142 ways round `seen`. None had one.
+`bench.drains` then judged the 150 busiest routers and links of ten networks, on 4,000 pairs each. Of about 19,900 ways round that were `seen`, 1,174 did not exist. And 15 to 36% of the pairs that a router's drain truly strands were in no count.
+
+## Cause
+Most aliases of an unlisted router are never confirmed. Its other interfaces passed for other routers.
+
+## Fix
+The map keeps what the budget took for one router. A drain is now judged a second time with all those addresses, and with those that lead on alike. A way round must hold in both. Pairs that cross only the further addresses are counted apart, and the addresses are named.
+
+On the same networks, 1 way round was then falsely `seen` and 35 falsely `inferred`, from about 37,000. At most 0.5% of the stranded pairs were in no count.
+
+## Test
+`test_no_way_round_is_seen_that_does_not_exist` in `tests/maps/test_ways_round.py`.
+
+## Cost
+Twice the work for a subject with such addresses. Pairs that are falsely called stranded rose from 6,772 to 7,756, of about 790,000 true ones.
