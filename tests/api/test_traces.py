@@ -5,24 +5,29 @@ import sys
 
 import pytest
 
+from hopfleet.api.backend import SavedMaps
 from hopfleet.client import Client
 from hopfleet.core import addresses
 from hopfleet.core.events import Kind
+from hopfleet.core.findings import Ending
 from hopfleet.core.probes import Method, Outcome, Result
 from tests.support.events import change
-from tests.support.maps import ip, prefix
+from tests.support.maps import Sketch, ip, prefix
 
 
-def answering(fleet, *routers):
-    """Every trace meets these, and then silence. Returns what was asked."""
+def answering(fleet, *routers, code=None):
+    """Every trace meets these, and then silence or a refusal. Returns what was asked."""
 
     async def trace(vantage, target, look):
         asked.append((vantage, addresses.text(target), look))
         met = [each and addresses.parse(ip(each)) for each in (*routers, *[None] * 9)]
         outcomes = {True: Outcome.TIME_EXCEEDED, False: Outcome.UNANSWERED}
-        return [
+        results = [
             Result(n, Method.UDP, target, 0, n, outcomes[bool(a)], a) for n, a in enumerate(met, 1)
         ]
+        n, last = len(routers) + 1, met[len(routers) - 1]
+        refusal = Result(n, Method.UDP, target, 0, n, Outcome.UNREACHABLE, last, code=code)
+        return results if code is None else [*results[: n - 1], refusal]
 
     fleet.trace, asked = trace, []
     return asked
@@ -37,6 +42,9 @@ def answering(fleet, *routers):
         ([1, 2, 60, 8], ["path"], [3]),
         ([1, 3, 9, 7, 8], ["branch"], [2, 3]),
         ([1, 3, 9, 4, 7, 8], ["path"], [2, 3, 4]),
+        ([1, 8], ["path"], []),
+        ([1, 2, None, None, 7, 8], ["path"], []),
+        ([2, 7, 8], ["path"], []),
         ([1, 2], ["ending"], []),
         ([1, 2, 7, 2, 7, 2, 7, 2, 7, 2, 7, 2, 7, 2, 7], ["ending"], []),
     ],
@@ -76,3 +84,35 @@ def test_the_command_takes_patterns_files_routers_and_events(url, fleet, credent
     across = traced(f"--crossing={ip(7)}")[0]
     assert to_second[0] in across and set(across) <= set(to_second)
     assert traced("--event=1")[0] == across
+
+
+@pytest.mark.parametrize(
+    ("ending", "routers", "code", "changes"),
+    [
+        (Ending.LOOP, [1, 2, *[3, 4] * 6], None, []),
+        (Ending.LOOP, [1, 2] * 7, None, ["ending"]),
+        (Ending.DARK, [1, 2, 3, 4], 0, ["ending"]),
+        (Ending.UNREACHABLE, [1, 2, 3, 4], 0, []),
+        (Ending.UNREACHABLE, [1, 2, 3, 4], 1, ["ending"]),
+        (Ending.UNREACHABLE, [1, 2, 3, 4], None, ["ending"]),
+    ],
+)
+def test_every_vantage_compares_its_end(
+    serve, credentials, tmp_path, ending, routers, code, changes
+):
+    sketch = Sketch(1, vantages=2)
+    sketch.route(0, 0, [1, 2, 3, 4], ending)
+    sketch.approach(1, [1, 2, 3])
+    sketch.add("crossings", 0, 1, 3, 3)
+    answering(backend := SavedMaps([sketch.build(tmp_path).directory]), *routers, code=code)
+    client = Client(serve(backend), credentials)
+    assert [client.trace(name, prefix(0)).changes for name in ("v0", "v1")] == [changes] * 2
+
+
+@pytest.mark.parametrize(("target", "routers"), [(2, [1, 2, 7, 8]), (0, [1, 2, 60, 4, 5])])
+def test_no_hop_differs_from_one_that_the_map_does_not_know(
+    url, fleet, credentials, target, routers
+):
+    answering(fleet, *routers)
+    trace = Client(url, credentials).trace("v0", prefix(target))
+    assert trace.changes == ["unconfirmed"] and not any(hop.unmapped for hop in trace.hops)

@@ -94,6 +94,7 @@ class LiveTrace(msgspec.Struct):
     map: int | None = None  # the one that it is compared with, if that has the pair
     prefix: str | None = None  # the target there
     changes: list[Kind] = []  # since then
+    partial: bool = False  # that map is
 
 
 class LoadSeries(msgspec.Struct):

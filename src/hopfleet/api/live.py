@@ -1,5 +1,6 @@
 """A live trace as the API's answer: where it aims, what it met, and how that differs from a map."""
 
+from functools import partial
 from itertools import groupby
 from typing import NamedTuple
 
@@ -7,13 +8,14 @@ import numpy as np
 from msgspec.structs import replace
 
 from hopfleet.api import answers
+from hopfleet.api.comparison import compare
 from hopfleet.core import addresses
 from hopfleet.core.findings import Ending
 from hopfleet.core.job import Prefix
 from hopfleet.core.prefix_table import keys_of
 from hopfleet.core.probes import PORT_UNREACHABLE, Outcome, Result
-from hopfleet.maps.answers import DetailedHop, DetailedRoute, Kind
-from hopfleet.maps.arrays import NONE, octets
+from hopfleet.maps.answers import DetailedHop, DetailedRoute
+from hopfleet.maps.arrays import NONE, Array, octets
 from hopfleet.maps.explain import detailed_route
 from hopfleet.maps.reader import Map
 from hopfleet.shard.live import is_assumed
@@ -102,48 +104,21 @@ def beside_map(
     if route is None:
         return trace
     probed = octets(map_.index.prefixes.address[[map_.prefix_id(route.prefix)]]).tobytes()
-    changes = _path_changes(trace, route)
-    if route.status != "traced" or not route.hops or route.hops[-1].evidence == "unknown":
-        changes.append("unconfirmed")
-    elif _ends_otherwise(trace, route, addresses.text(probed) == trace.target):
-        changes.append("ending")
-    return replace(trace, map=map_.manifest.version, prefix=route.prefix, changes=changes)
+    _add_aliases(map_, route, ids[ids != NONE])
+    changes = compare(trace, route, addresses.text(probed) == trace.target, partial(_is_link, map_))
+    return replace(trace, **map_.source, prefix=route.prefix, changes=changes)
 
 
-def _path_changes(trace: answers.LiveTrace, route: DetailedRoute) -> list[Kind]:
-    """Also marks the hops that are off the mapped path.
-
-    A map lacks some branches. So known routers that lead back, within a hop, are only that.
-    """
-    expired = [hop for hop in trace.hops if hop.outcome == "time_exceeded"]
-    if route.ending == trace.ending == "loop":  # a map has one turn, and not the way back into it
-        expired = [hop for hop in expired if hop.hop <= trace.loop[0]]
-    unknown = {each.hop for each in route.hops if each.evidence == "unknown"}
-    for hop in expired:
-        hop.unmapped = hop.hop not in unknown and not any(_is_at(hop, at) for at in route.hops)
-    if not (strangers := [hop for hop in expired if hop.unmapped]):
-        return []
-    back = next((hop for hop in expired if hop.hop > strangers[-1].hop), None)
-    rejoins = back and any(_is_at(back, at) for at in route.hops if abs(at.hop - back.hop) <= 1)
-    ases = {each.router_asn for at in route.hops for each in at.interfaces}
-    is_nearby = all(hop.router and hop.asn in ases for hop in strangers)
-    return ["branch" if rejoins and is_nearby else "path"]
+def _add_aliases(map_: Map, route: DetailedRoute, met: Array) -> None:
+    """An address that is probably a mapped router's is no sign of another path."""
+    if len(identity := map_.index.identities.identity):
+        for at in route.hops:
+            listed = np.array(list(map(map_.address_id, at.addresses)), np.int64)
+            at.likely += map_.texts(met[np.isin(identity[met], identity[listed])])
 
 
-def _ends_otherwise(trace: answers.LiveTrace, route: DetailedRoute, is_probed: bool) -> bool:
-    """Whether a host answers holds for its own address alone."""
-    if "loop" in (trace.ending, route.ending):
-        return trace.ending != route.ending
-    if trace.ending == route.ending == "reached":
-        return False
-    if (
-        is_probed
-        and trace.ending != route.ending
-        and (route.ending == "reached" or not route.borrowed)
-    ):
-        return True
-    return not any(_is_at(hop, route.hops[-1]) for hop in trace.hops)
-
-
-def _is_at(hop: answers.LiveHop, mapped: DetailedHop) -> bool:
-    return hop.address in mapped.likely or any(hop.router == i.router for i in mapped.interfaces)
+def _is_link(map_: Map, near: answers.LiveHop, far: answers.LiveHop) -> bool:
+    links, router = map_.index.links, map_.index.addresses.router
+    before, after = (map_.address_id(hop.address or "") for hop in (near, far))
+    rows = np.flatnonzero((links.far == after) & (links.gap == far.hop - near.hop - 1))
+    return router[before] in router[links.near[rows]]

@@ -5,13 +5,13 @@ from collections.abc import Iterator, Sequence
 
 from hopfleet.api.answers import LiveHop, LiveTrace
 from hopfleet.core.probes import PORT_UNREACHABLE
-from hopfleet.maps.render import basis, milliseconds, table, unreachable
+from hopfleet.maps.render import basis, milliseconds, source, table, unreachable
 
 _CHANGES = {
     "path": "on another path",
     "branch": "on another branch",
     "ending": "with another end",
-    "unconfirmed": "with an end that the map lacks",
+    "unconfirmed": "of which the map cannot tell",
 }
 
 
@@ -41,6 +41,7 @@ def live_trace(trace: LiveTrace) -> Iterator[str]:
         yield from basis(trace.basis, trace.candidates)
     if trace.map:
         yield f"beside map {trace.map}'s path to {trace.prefix}: {_verdict(trace)}"
+        yield from [source(trace.map, True)] * trace.partial
 
 
 def in_brief(trace: LiveTrace) -> Iterator[str]:
