@@ -114,7 +114,7 @@ def test_the_same_flow_has_become_slower(tmp_path, flow, expected):
 def test_one_slow_reply_is_no_change(tmp_path):
     old, new = traced([1, 2, 9]), traced([1, 2, 9], flow=1)
     new.hop(0, 0, 3, 9, rtt_ms=80)
-    assert changes(built(tmp_path, old, new), (0, 0)) == [[]]
+    assert changes(built(tmp_path, old, new), (0, 0)) == [["unconfirmed"]]
 
 
 def test_a_link_is_blamed_for_paths_that_now_stop_before_it(tmp_path):
@@ -211,3 +211,35 @@ def test_a_router_that_only_fell_silent_is_not_blamed(tmp_path):
     maps = built(tmp_path, *(traced(*[[10, hop, 30, 90]] * 10) for hop in (20, None)))
     for order in maps, maps[::-1]:
         assert (diff(*order).causes, changes(order, (0, 0))) == ([], [["unconfirmed"]])
+
+
+def test_a_withdrawn_specific_prefix_is_not_the_same_as_its_cover(tmp_path):
+    cover, specific = "3fff:1::/32", "3fff:1:5::/48"
+    old, new = Sketch([cover, specific], vantages=1), Sketch([cover], vantages=1)
+    for sketch in old, new:
+        sketch.route(0, 0, [1, 2, 3])
+    old.route(0, 1, [1, 7, 8])
+    maps, asked = built(tmp_path, old, new), parse_pairs([("v0", "3fff:1:5::1"), ("v0", cover)])
+    for order in maps, maps[::-1]:
+        found = [(each.prefix, each.changes) for each in pair_changes(*order, asked)]
+        assert found == [(specific, ["unconfirmed"]), (cover, [])]
+    now, was = path_history(maps, "v0", specific).versions
+    assert (was.route.prefix, now.route.prefix, now.change) == (specific, cover, "unconfirmed")
+    assert (now.changes, list(map(short, now.lost))) == (["unconfirmed"], [7, 8])
+
+
+def test_ways_part_where_one_of_them_ends(tmp_path):
+    maps = built(tmp_path, traced([1, 2, 3, 4, 5]), traced([1, 2, 3]))
+    (cut,), (grown,) = diff(*maps).reroutes, diff(*maps[::-1]).reroutes
+    assert (short(cut.at.address), short(cut.before.address), cut.after) == (3, 4, None)
+    assert (short(grown.at.address), grown.before, short(grown.after.address)) == (3, None, 4)
+    assert f"      was {cut.before.address}, now the end" in render.diff(diff(*maps))
+
+
+@pytest.mark.parametrize(("replies", "expected"), [(1, "unconfirmed"), (2, "latency")])
+def test_a_slower_last_link_is_never_the_same(tmp_path, replies, expected):
+    old, new = traced([1, 2, 9], rtt_ms=9), traced([1, 2, 9], rtt_ms=109)
+    new.rows["hops"][:2] = old.rows["hops"][:2]
+    for _ in range(replies - 1):
+        new.hop(0, 0, 3, 9, rtt_ms=110)
+    assert changes(built(tmp_path, old, new), (0, 0)) == [[expected]]

@@ -16,6 +16,7 @@ from hopfleet.core.errors import InputError
 
 if TYPE_CHECKING:
     from hopfleet.inputs import PairList
+    from hopfleet.maps.answers import PathHistory
     from hopfleet.maps.reader import Map
 
 MANY_PAIRS = 20_000  # would read most blocks of an index, so it is checked whole
@@ -172,7 +173,9 @@ def drain(
         pages = (traffic.stranded(map_, counts, MAX_STRANDED, n) for n in count(0, MAX_STRANDED))
     if out:
         write_files({out: tables.csv_lines(["vantage", "prefix"], takewhile(len, pages))})
-    if out != Path("-"):
+    if out == Path("-"):
+        print(*render.doubts(answer), sep="\n", file=sys.stderr)
+    else:
         show([answer], as_json, render.drain)
 
 
@@ -317,20 +320,29 @@ def history(
     """Show when one path changed, and to what. Repeat --map for each round."""
     from hopfleet.maps.changes import render
     from hopfleet.maps.changes.history import path_history
+    from hopfleet.maps.checksums import Damaged
     from hopfleet.maps.reader import Map
 
     name = only_one(vantage, "--vantage") or ""
-    if source.client:
-        answer = source.client.history(name, target, source.number)
-    else:
+
+    def read(checked: bool) -> "PathHistory":
         maps = source.maps or [
-            source.kept.directory(version, checked=False)  # an index checks what a path reads
+            source.kept.directory(version, checked=checked)
             for version in source.kept.versions()
             if version <= (source.number or version)
         ]
         if not maps:
             raise InputError(f"no map up to {source.number} is kept")
-        answer = path_history([Map(each, lazy=True) for each in maps], name, target)
+        opened = [Map(each, lazy=True) for each in maps]
+        return path_history(opened, name, target, by_time=bool(source.maps))
+
+    if source.client:
+        answer = source.client.history(name, target, source.number)
+    else:
+        try:
+            answer = read(checked=False)  # an index checks what a path reads
+        except Damaged:
+            answer = read(checked=True)  # another replica may have a sound copy
     show([answer], as_json, lambda found: render.path_history(found, every_path))
 
 
@@ -364,12 +376,13 @@ def unseen(source: Source, as_json: AsJson = False) -> None:
     from hopfleet.maps import questions, render
 
     if client := source.client:
-        version = client.manifest(source.number).id
-        answer, listed = client.unseen(version), len(client.names(version).routers)
+        manifest = client.manifest(source.number)
+        answer, listed = client.unseen(manifest.id), len(client.names(manifest.id).routers)
     else:
         map_ = source.open(lazy=True)
-        answer, listed = questions.unseen(map_), len(map_.inventory)
-    show([answer], as_json, lambda found: render.unseen(found, listed))
+        answer, listed, manifest = questions.unseen(map_), len(map_.inventory), map_.manifest
+    last = render.source(manifest.version, manifest.partial)
+    show([answer], as_json, lambda found: [*render.unseen(found, listed), last])
 
 
 @app.command()

@@ -108,6 +108,7 @@ def diff(
         pairs_unconfirmed=sum(len(group.pairs) for group in tally.unconfirmed.values()),
         unconfirmed_count=len(tally.unconfirmed),
         unconfirmed=tally.reroutes(tally.unconfirmed, page),
+        partial=[each.manifest.version for each in (old, new) if each.manifest.partial],
     )
 
 
@@ -117,10 +118,12 @@ def pair_changes(old: Map, new: Map, pairs: PairList) -> Iterator[answers.PairCh
     for name in set(names) - old.vantage_ids.keys():
         new.vantage_id(name)
     vantages = np.array([new.vantage_ids.get(name, NONE) for name in names], np.int64)
-    prefixes = new.longest(keys)
-    removed = np.flatnonzero(prefixes == NONE)
+    prefixes, earlier = new.longest(keys), old.longest(keys)
+    old.covering(keys[prefixes == NONE])
     keys[prefixes != NONE] = new.index.prefixes.key[prefixes[prefixes != NONE]]
-    keys[removed] = old.index.prefixes.key[old.covering(keys[removed])]
+    # The more specific of two matches is the pair's prefix, and has the greater key.
+    is_gone = (earlier != NONE) & ((prefixes == NONE) | (old.index.prefixes.key[earlier] > keys))
+    keys[is_gone], prefixes[is_gone] = old.index.prefixes.key[earlier[is_gone]], NONE
     is_shared = (vantages != NONE) & (prefixes != NONE) & (old.exact(keys) != NONE)
     is_shared &= np.array([name in old.vantage_ids for name in names], bool)
     verdicts = Comparison(old, new).judge(vantages[is_shared], prefixes[is_shared])

@@ -26,8 +26,8 @@ const reroutes = (label, total, pick, meaning) => ({
   row: ({ at, before, after, vantage, prefix, pairs, proof, gap_before, gap_after }) => [
     at ? interfaceLink(at) : "the vantage",
     [
-      html("del", { class: "address" }, "* ".repeat(gap_before), before.address),
-      html("div", { title: proof ? proofText(proof) : "" }, "* ".repeat(gap_after), interfaceLink(after)),
+      html("del", { class: "address" }, "* ".repeat(gap_before), before?.address ?? "the end"),
+      html("div", { title: proof ? proofText(proof) : "" }, "* ".repeat(gap_after), after ? interfaceLink(after) : "the end"),
     ],
     pathLink(prefix, { vantage }),
     count(pairs),

@@ -7,7 +7,7 @@ import numpy as np
 from hopfleet.core.errors import InputError
 from hopfleet.core.prefix_table import keys_of
 from hopfleet.inputs import parse_prefix
-from hopfleet.maps.answers import PathHistory, PathVersion
+from hopfleet.maps.answers import DetailedRoute, PathHistory, PathVersion
 from hopfleet.maps.arrays import NONE, Array, distinct
 from hopfleet.maps.changes.pairs import Comparison
 from hopfleet.maps.explain import detailed_route, measurements
@@ -16,29 +16,35 @@ from hopfleet.maps.paths import replies_of
 from hopfleet.maps.reader import Map
 
 
-def path_history(maps: Sequence[Map], vantage: str, target: str) -> PathHistory:
-    """The pair is the one that the newest map to know both would show. Newest first.
+def path_history(
+    maps: Sequence[Map], vantage: str, target: str, by_time: bool = False
+) -> PathHistory:
+    """In each map, the path that `detailed_route` would show. Newest first.
 
-    Each path is set against the last whole one before it, so a gap hides no change.
+    Each path is set against the last whole one before it, so a gap hides no change. Maps of several
+    fleets are in order `by_time` only.
     """
-    maps = sorted(maps, key=lambda map_: map_.manifest.version)
+    maps = sorted(maps, key=lambda map_: (by_time * map_.manifest.started, map_.manifest.version))
     prefix = _prefix(maps, vantage, target)
     versions: list[PathVersion] = []
-    last: Map | None = None
+    last: tuple[Map, DetailedRoute] | None = None
     for map_ in maps:
         manifest = map_.manifest
         entry = PathVersion(manifest.version, manifest.started, manifest.finished, "absent")
+        entry.partial = manifest.partial
         versions.append(entry)
-        if (pair := _pair(map_, vantage, prefix)) is None:
+        if (pair := _pair(map_, vantage, target)) is None:
             continue
-        entry.route = detailed_route(map_, vantage, prefix)
+        entry.route = route = detailed_route(map_, vantage, target)
         entry.measurements = measurements(map_, replies_of(map_.index.replies, *pair)[1])
-        is_whole = entry.route.status == "traced" and is_complete(walk(map_.index, *pair))[0]
+        is_whole = route.status == "traced" and is_complete(walk(map_.index, *pair))[0]
         entry.change = "first" if is_whole else "unknown"
-        if last:
-            _compare(entry, last, map_, pair)
+        if last and last[1].prefix == route.prefix:
+            _compare(entry, last[0], map_, pair)
+        elif last:
+            _compare_targets(entry, last[1], route)
         if is_whole:
-            last = map_
+            last = map_, route
     return PathHistory(vantage, prefix, versions[::-1])
 
 
@@ -53,8 +59,8 @@ def _prefix(maps: Sequence[Map], vantage: str, target: str) -> str:
     raise mistakes[0]
 
 
-def _pair(map_: Map, vantage: str, prefix: str) -> tuple[Array, Array] | None:
-    prefixes = map_.exact(keys_of([parse_prefix(prefix)]))
+def _pair(map_: Map, vantage: str, target: str) -> tuple[Array, Array] | None:
+    prefixes = map_.longest(keys_of([parse_prefix(target)]))
     if vantage not in map_.vantage_ids or prefixes[0] == NONE:
         return None
     return np.array([map_.vantage_ids[vantage]]), prefixes
@@ -76,3 +82,11 @@ def _compare(entry: PathVersion, old: Map, new: Map, pair: tuple[Array, Array]) 
             each.ways.side.map.texts(distinct(each.ways.address[each.is_own]))
             for each in (verdicts.lost, verdicts.gained)
         )
+
+
+def _compare_targets(entry: PathVersion, old: DetailedRoute, new: DetailedRoute) -> None:
+    """A more specific one came or went, so the two rounds probed different addresses."""
+    entry.since, entry.changes = old.map, ["unconfirmed"]
+    if entry.change != "unknown":
+        was, now = ({a for hop in each.hops for a in hop.addresses} for each in (old, new))
+        entry.change, entry.lost, entry.gained = "unconfirmed", sorted(was - now), sorted(now - was)

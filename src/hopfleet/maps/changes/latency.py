@@ -7,11 +7,13 @@ from hopfleet.maps.arrays import NONE, Array, find, hashed, last_rows, run_start
 from hopfleet.maps.changes.ways import Ways
 
 LEAST_MS, LEAST_SHARE = 10.0, 0.2  # by which the slower exceeds the quicker
-LEAST_REPLIES = 3  # that show it, if the path is the same: one may just have been queued
+# On the same path a reply may just have been queued. So many must show it, or two that agree.
+LEAST_REPLIES = 3
 
 
-def compare_times(was: Ways, now: Ways, is_rerouted: Array) -> tuple[Array, Array]:
-    """The quickest times, in a row for each map or NaN, and whether each pair's have changed."""
+def compare_times(was: Ways, now: Ways, is_rerouted: Array) -> tuple[Array, Array, Array]:
+    """The quickest times, in a row for each map or NaN; whether each pair's have changed; and
+    whether they differ by too few replies to tell."""
     (old_keys, *old), (new_keys, *new) = _times(was, is_rerouted), _times(now, is_rerouted)
     keys, ours, theirs = np.intersect1d(old_keys, new_keys, True, return_indices=True)
     times, scatter, counts, hops = (
@@ -26,10 +28,10 @@ def compare_times(was: Ways, now: Ways, is_rerouted: Array) -> tuple[Array, Arra
     change[pairs[furthest]] = (rise * (abs(rise) >= least))[furthest]
     agrees = abs(rise - change[pairs]) < np.minimum(LEAST_MS, abs(change[pairs]) / 2)
     slow = np.bincount(pairs, np.where(rise > 0, counts[1], counts[0]) * agrees, len(change))
-    has_changed = (change != 0) & (is_rerouted | (slow >= LEAST_REPLIES))
+    is_shown = is_rerouted | (slow >= LEAST_REPLIES) | ((slow > 1) & (noise < LEAST_MS))
     rtt_ms = np.full((2, len(is_rerouted)), np.nan)
     rtt_ms[:, pairs[furthest]] = times[:, furthest]
-    return rtt_ms, has_changed
+    return rtt_ms, (change != 0) & is_shown, (change != 0) & ~is_shown
 
 
 def _times(ways: Ways, is_rerouted: Array) -> tuple[Array, ...]:

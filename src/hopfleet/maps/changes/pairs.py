@@ -101,13 +101,13 @@ class Comparison:
         )
         is_open = ~(lost.has_shared_way | gained.has_shared_way | self._is_guess(lost, gained))
         is_open |= ~is_whole | self._is_untested(lost) | self._is_untested(gained)
-        rtt_ms, has_other_time = compare_times(was, now, is_rerouted)
+        rtt_ms, has_other_time, may_have_other_time = compare_times(was, now, is_rerouted)
         kinds: dict[Kind, Array] = {
             "path": is_rerouted & is_apart,
             "branch": is_rerouted & ~is_apart,
             "ending": ends_otherwise & has_ends,
             "latency": has_other_time,
-            "unconfirmed": (is_open & ~is_rerouted) | may_end_otherwise,
+            "unconfirmed": (is_open & ~is_rerouted) | may_end_otherwise | may_have_other_time,
         }
         proof[~is_rerouted] = NONE
         return Verdicts(vantages, prefixes, is_whole, has_moved, kinds, proof, rtt_ms, lost, gained)

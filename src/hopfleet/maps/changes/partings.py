@@ -14,7 +14,7 @@ from hopfleet.maps.changes.ways import Ways
 
 class Parting(NamedTuple):
     at: int  # an address of the old map, or NONE for the vantage
-    before: int  # the one that followed it
+    before: int  # the one that followed it, or NONE if the path ended there
     after: int  # and that of the new map which follows it now
     gap_before: int  # the silent hops before those two
     gap_after: int
@@ -25,10 +25,9 @@ def partings(verdicts: Verdicts, repeats: Repeats, pairs: Array) -> Iterator[tup
     round missed, so the fork is taken that the proof lies behind."""
     lost, gained = verdicts.lost, verdicts.gained
     was, now = lost.ways, gained.ways
-    entries = _entries(was)
     # Forks are named by the old map's nodes. The vantage's is 0, and one that it lacks is NONE.
     old_forks = ix.pair_key(was.pair, was.near + 1)
-    new_forks = _as_forks(now, was)
+    new_forks = _as_forks(now, was, now.near)
     old_scores, new_scores = (_scores(each, verdicts.proof, repeats) for each in (lost, gained))
     left, taken = _best(old_forks, old_scores), _best(new_forks, new_scores)
     rows = find(new_forks[taken], old_forks[left])
@@ -36,16 +35,30 @@ def partings(verdicts: Verdicts, repeats: Repeats, pairs: Array) -> Iterator[tup
     scores = old_scores[left] + new_scores[taken]
     left, taken, scores = (column[scores > 0] for column in (left, taken, scores))
 
-    # Where there is no fork, one path goes on past the other's end.
+    # Where there is no fork, one path may go on past the other's end.
     steps = np.full((2, len(verdicts.prefixes)), NONE)
-    for row, ways in enumerate((was, now)):
-        steps[row, ways.pair[ways.is_last]] = np.flatnonzero(ways.is_last)
+    ends = ix.pair_key(was.pair, was.node + 1)[was.is_last]
+    for row, (difference, forks, other_ends) in enumerate(
+        [(lost, old_forks, _as_forks(now, was, now.node)[now.is_last]), (gained, new_forks, ends)]
+    ):
+        pair = difference.ways.pair
+        goes_on = difference.is_parting & np.isin(forks, other_ends) & verdicts.is_whole[pair]
+        steps[:, pair[goes_on]] = NONE
+        steps[row, pair[goes_on]] = np.flatnonzero(goes_on)
     best = _best(was.pair[left], scores)
     steps[:, was.pair[left[best]]] = left[best], taken[best]
-    pairs = pairs[(steps[:, pairs] != NONE).all(axis=0)]
+    pairs = pairs[(steps[:, pairs] != NONE).any(axis=0)]
     left, taken = steps[:, pairs]
-    columns = entries[left], was.address[left], now.address[taken], was.gap[left], now.gap[taken]
+    columns = (
+        _entries(was, np.maximum(_at(old_forks, left), _at(new_forks, taken))),
+        *(_at(was.address, left), _at(now.address, taken)),
+        *(_at(was.gap, left, 0), _at(now.gap, taken, 0)),
+    )
     return zip(pairs.tolist(), map(Parting, *(each.tolist() for each in columns)), strict=True)
+
+
+def _at(column: Array, rows: Array, absent: int = NONE) -> Array:
+    return np.asarray(np.append(column, absent)[rows])
 
 
 def _scores(difference: Difference, proof: Array, repeats: Repeats) -> Array:
@@ -63,21 +76,20 @@ def _best(keys: Array, scores: Array) -> Array:
     return np.asarray(order[first_rows(keys[order])])
 
 
-def _entries(ways: Ways) -> Array:
-    """By step: an address of its near end, or NONE for the vantage."""
+def _entries(ways: Ways, forks: Array) -> Array:
+    """An address of each, or NONE for the vantage."""
     heads = ix.pair_key(ways.pair, ways.node + 1)
     first = first_rows(heads)
-    rows = find(heads[first], ix.pair_key(ways.pair, ways.near + 1))
-    return np.asarray(np.append(ways.address[first], NONE)[rows])
+    return _at(ways.address[first], find(heads[first], forks))
 
 
-def _as_forks(ours: Ways, theirs: Ways) -> Array:
-    """By step: its near end as the other ways have it, if they share an address or a router."""
+def _as_forks(ours: Ways, theirs: Ways, nodes: Array) -> Array:
+    """By step: one of its ends as the other ways have it, if they share an address or a router."""
     keys = ix.pair_key(theirs.pair, theirs.side.router[theirs.address])
     first = first_rows(keys)
     rows = find(keys[first], ix.pair_key(ours.pair, ours.side.router[ours.address]))
     heads = ix.pair_key(ours.pair, ours.node + 1)[rows != NONE]
     names = ix.pair_key(theirs.pair, theirs.node + 1)[first[rows[rows != NONE]]]
     order = heads.argsort()
-    forks = np.append(names[order], NONE)[find(heads[order], ix.pair_key(ours.pair, ours.near + 1))]
-    return np.where(ours.near == NONE, ours.pair.astype(np.int64) << 32, forks)
+    forks = np.append(names[order], NONE)[find(heads[order], ix.pair_key(ours.pair, nodes + 1))]
+    return np.where(nodes == NONE, ours.pair.astype(np.int64) << 32, forks)

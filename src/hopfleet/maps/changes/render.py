@@ -13,6 +13,7 @@ from hopfleet.maps.render import (
     milliseconds,
     more,
     named,
+    source,
     table,
     unreachable,
 )
@@ -46,6 +47,9 @@ def diff(answer: answers.Diff) -> Iterator[str]:
         answer.pairs_compared + answer.pairs_unknown, "sampled path" if answer.sampled else "path"
     )
     yield f"map {answer.old} to map {answer.new}: {answer.changed.pairs:,} of {paths} changed"
+    yield from (source(version, True) for version in answer.partial)
+    if answer.pairs_unknown:
+        yield f"cannot tell all of {counted(answer.pairs_unknown, 'path')} with unknown hops"
     for cause in answer.causes:
         yield f"{_CAUSES[cause.kind]}: it moved {_users(cause.moved)}"
         yield from link_lines(cause.links)
@@ -123,11 +127,15 @@ def _reroutes(changes: list[answers.Reroute], count: int) -> Iterator[str]:
     for change in changes:
         at = named(change.at) if change.at else "the vantage"
         yield f"  {change.pairs:,} after {at}, such as {change.vantage} to {change.prefix}"
-        was = "* " * change.gap_before + named(change.before)
-        yield f"      was {was}, now {'* ' * change.gap_after}{named(change.after)}"
+        was, now = _next(change.before, change.gap_before), _next(change.after, change.gap_after)
+        yield f"      was {was}, now {now}"
         if change.proof:
             yield f"      {_proof(change.proof)}"
     yield from more(count, changes)
+
+
+def _next(interface: answers.Interface | None, gap: int) -> str:
+    return "* " * gap + named(interface) if interface else "the end"
 
 
 def _proof(proof: answers.Contradiction) -> str:
@@ -149,8 +157,11 @@ def path_history(answer: answers.PathHistory, every_path: bool) -> Iterator[str]
             yield from [f"  {what} {' '.join(addresses)}"] * bool(addresses)
         if entry.proof:
             yield f"  {_proof(entry.proof)}"
+        if entry.route and entry.route.prefix != answer.prefix:
+            yield f"  by the target {entry.route.prefix}"
         if entry.route:
             yield f"  {ending(entry.route)}"
+        yield from [f"  {source(entry.version, True)}"] * entry.partial
         if entry.route and (every_path or entry.change != "same"):
             yield from table(row for hop in entry.route.hops for row in hop_rows(hop))
         if entry.measurements:

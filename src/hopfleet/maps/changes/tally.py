@@ -12,6 +12,7 @@ from hopfleet.maps.changes.causes import Finding
 from hopfleet.maps.changes.pairs import KINDS, Comparison, Verdicts
 from hopfleet.maps.changes.partings import Parting, partings
 from hopfleet.maps.changes.scope import Scope
+from hopfleet.maps.reader import Map
 from hopfleet.maps.traffic import users_of
 
 
@@ -65,7 +66,8 @@ class Tally:
         parted = np.flatnonzero(is_rerouted | is_unconfirmed)
         for pair, parting in partings(verdicts, self._comparison.repeats, parted):
             groups = self.rerouted if is_rerouted[pair] else self.unconfirmed
-            routers = self._both.old.router[parting.before], self._both.new.router[parting.after]
+            ends = zip((self._both.old, self._both.new), parting[1:3], strict=True)
+            routers = tuple(NONE if end == NONE else side.router[end] for side, end in ends)
             group = _Group(parting, int(verdicts.proof[pair]))
             groups.setdefault((routers, parting[3:]), group).pairs.append(start + pair)
 
@@ -102,9 +104,9 @@ class Tally:
         old, new = self._both.old.map, self._both.new.map
         at, before, after, *gaps = group.parting
         return answers.Reroute(
-            None if at == NONE else old.interfaces(np.array([at]))[0],
-            old.interfaces(np.array([before]))[0],
-            new.interfaces(np.array([after]))[0],
+            _interface(old, at),
+            _interface(old, before),
+            _interface(new, after),
             len(group.pairs),
             *self._names(group.pairs[0]),
             self._comparison.repeats.contradiction(group.proof),
@@ -114,3 +116,7 @@ class Tally:
     def _names(self, pair: int) -> tuple[str, str]:
         scope, new = self._scope, self._both.new.map
         return new.vantages[scope.vantages[pair]].name, new.prefix_texts(scope.prefixes[[pair]])[0]
+
+
+def _interface(map_: Map, address: int) -> answers.Interface | None:
+    return None if address == NONE else map_.interfaces(np.array([address]))[0]
