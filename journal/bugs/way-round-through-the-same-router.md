@@ -5,7 +5,7 @@ An independent test of the questions, the API and the client.
 
 ## How it showed
 On `small`, seed 7701, a link's drain stranded none of 1,684 pairs, and called 142 ways round `seen`. None had one.
-`bench.drains` then judged the 150 busiest routers and links of ten networks, on 4,000 pairs each. Of about 19,900 ways round that were `seen`, 1,174 did not exist. And 15 to 36% of the pairs that a router's drain truly strands were in no count.
+`bench.drains` then judged the 150 busiest routers and links of ten networks, on 4,000 pairs each. Of 20,942 ways round that were `seen`, 1,174 did not exist. And 15 to 36% of the pairs that a router's drain truly strands were in no count.
 
 ## Cause
 Most aliases of an unlisted router are never confirmed. Its other interfaces passed for other routers.

@@ -26,12 +26,22 @@ def compare_times(was: Ways, now: Ways, is_rerouted: Array) -> tuple[Array, Arra
     np.maximum.at(noise, pairs, scatter.max(axis=0) * ~is_rerouted[pairs])
     least = np.maximum(np.maximum(LEAST_MS, noise[pairs]), LEAST_SHARE * times.min(axis=0))
     change[pairs[furthest]] = (rise * (abs(rise) >= least))[furthest]
-    agrees = abs(rise - change[pairs]) < np.minimum(LEAST_MS, abs(change[pairs]) / 2)
+    margin = np.minimum(LEAST_MS, abs(change) / 2)
+    agrees = abs(rise - change[pairs]) < margin[pairs]
     slow = np.bincount(pairs, np.where(rise > 0, counts[1], counts[0]) * agrees, len(change))
+    slow = slow + (abs(_to_target(now) - _to_target(was) - change) < margin)
     is_shown = is_rerouted | (slow >= LEAST_REPLIES) | ((slow > 1) & (noise < LEAST_MS))
     rtt_ms = np.full((2, len(is_rerouted)), np.nan)
     rtt_ms[:, pairs[furthest]] = times[:, furthest]
     return rtt_ms, (change != 0) & is_shown, (change != 0) & ~is_shown
+
+
+def _to_target(ways: Ways) -> Array:
+    """By pair: the round trip to a watched target that answered, or NaN."""
+    ends = ways.side.index.watched_ends
+    rows = find(ends.key[: len(ends.target_ms)], ix.pair_key(ways.prefixes, ways.vantages))
+    times = np.append(ends.target_ms, 0.0)[rows]
+    return np.where(times > 0, times, np.nan)
 
 
 def _times(ways: Ways, is_rerouted: Array) -> tuple[Array, ...]:
