@@ -227,6 +227,21 @@ def test_of_five_a_member_rejoins_although_another_died_half_way(tmp_path):
     asyncio.run(run())
 
 
+def test_newcomers_join_while_one_is_down_which_then_returns_with_the_short_list(tmp_path):
+    async def run():
+        async with Cluster(tmp_path, "abcde") as cluster:
+            five = cluster.members
+            cluster.members = three = {name: five[name] for name in "abc"}
+            cluster.start()
+            await cluster.settle()
+            await cluster.kill("c")
+            for cluster.members, names in (five, "d"), (five, "e"), (three, "c"):
+                cluster.start(*names)
+                await cluster.settle()
+
+    asyncio.run(run())
+
+
 async def storm(cluster, rng, faults):
     """Kill any members at any moment under writes. Return the keys that were acknowledged."""
     acknowledged = set()

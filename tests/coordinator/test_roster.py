@@ -7,37 +7,46 @@ from contextlib import closing
 import pytest
 
 from hopfleet.coordinator.config import read_config
-from hopfleet.coordinator.roster import Basis, Roster, admit, store_list
+from hopfleet.coordinator.greetings import Basis
+from hopfleet.coordinator.roster import Roster, admit
+from hopfleet.coordinator.stored_set import store_list
 from hopfleet.core.errors import InputError
 from hopfleet.net import Server
+from hopfleet.store.disk import Disk, mark_restored
+from hopfleet.store.marks import Marks
 from tests.support.network import Switch
 from tests.support.simulated_loop import simulate
 
-RUNS, WAITS, REFUSED = "runs", "waits", "refused"
+RUNS, WAITS, REFUSED, STOPS = "runs", "waits", "refused", "stops"
 
 
 @pytest.fixture
 def start(tmp_path):
     """Start machines together, each with the list given, and say how they fare.
 
-    Machine `b` runs the second replica of its list, and so on.
+    Machine `b` runs the second replica of its list, and so on. Machine `n` is another for the
+    third, and the `moved` ones have it in their files. The `late` start after the others, and
+    the `cut_off` hear nobody at first.
     """
 
-    def config_of(machine, names):
+    def config_of(machine, names, moved):
         text = f'credentials = "k"\ndata = "{machine}"\n[job]\ntargets = "t"\nvantages = "v"\n'
-        for name, host in zip(names, "abcdefg", strict=False):
+        hosts = "abndefg" if machine in f"n{moved}" else "abcdefg"
+        for name, host in zip(names, hosts, strict=False):
             text += f'[[replica]]\nname = "{name}"\nhost = "{host}"\n'
         (path := tmp_path / f"{machine}.toml").write_text(text)
-        return read_config(path)
+        return read_config(path), names[hosts.index(machine)]
 
-    async def scenario(lists):
+    async def scenario(moved="", late="", cut_off="", **lists):
         switch, fates = Switch(0.01), dict.fromkeys(lists, WAITS)
+        switch.isolated.update(cut_off)
+        asyncio.get_running_loop().call_later(10, switch.heal)
 
         async def run(machine, names):
-            config, network = config_of(machine, names), switch.network(machine)
-            name = names["abcdefg".index(machine)]
+            (config, name), network = config_of(machine, names, moved), switch.network(machine)
+            await asyncio.sleep(5 * (machine in late))
             try:
-                await admit(config, name, network)
+                config = await admit(config, name, network)
             except InputError:
                 fates[machine] = REFUSED
                 return
@@ -46,7 +55,11 @@ def start(tmp_path):
             with closing(Server(network)) as server:
                 (roster := Roster(config, name, network, Basis.ADMITTED)).mount(server)
                 await server.listen(config.replica(name).address)
-                await asyncio.gather(roster.run(), asyncio.Event().wait())
+                async with asyncio.TaskGroup() as group:
+                    greeting = group.create_task(roster.run())
+                    await roster.until_dismissed(lambda: None)
+                    greeting.cancel()
+            fates[machine] = STOPS
 
         tasks = [asyncio.create_task(run(*each)) for each in lists.items()]
         ended, running = await asyncio.wait(tasks, timeout=20)
@@ -56,7 +69,7 @@ def start(tmp_path):
             task.cancel()
         return list(fates.values())
 
-    return lambda **lists: simulate(scenario(lists))
+    return lambda **lists: simulate(scenario(**lists))
 
 
 @pytest.fixture
@@ -95,3 +108,38 @@ def test_a_majority_of_stores_without_a_list_goes_on_but_not_under_new_names(sta
     assert start(a="xyz", b="xyz", c="xyz") == [REFUSED] * 3
     assert start(a="abcde", d="abcde", e="abcde") == [WAITS] * 3
     assert start(a="a", b="abc", c="abc") == [REFUSED, RUNS, RUNS]
+
+
+def test_the_old_machine_of_a_replaced_replica_does_not_run_beside_it(start, founded):
+    fleet = dict.fromkeys("abn", "abc")
+    assert start(**fleet) == [RUNS] * 3
+    for moved in "", "a", "ab":
+        assert start(moved=moved, late="c", **fleet, c="abc") == [RUNS] * 3 + [REFUSED]
+        assert start(moved=moved, cut_off="c", **fleet, c="abc") == [RUNS] * 3 + [STOPS]
+    assert start(moved="ab", late="c", a="abc", b="abc", c="abc") == [RUNS, RUNS, REFUSED]
+
+
+def test_a_replacement_that_no_other_file_lists_can_be_gone_back_on(start, founded):
+    assert start(a="abc", b="abc", n="abc") == [RUNS] * 3
+    assert start(late="c", a="abc", b="abc", c="abc") == [RUNS] * 3
+    assert start(late="n", a="abc", b="abc", n="abc") == [RUNS, RUNS, REFUSED]
+
+
+@pytest.mark.parametrize(("before", "after"), [("abcde", "abc"), ("abc", "a"), ("abcdefg", "abc")])
+def test_a_replica_that_a_restore_has_removed_does_not_run(start, tmp_path, before, after):
+    def name_stores(machines, name):
+        for each in machines:
+            disk = Disk(tmp_path / each / each / "store")
+            for is_named in False, True:
+                asyncio.run(disk.remember(Marks(names=frozenset({name}), is_named=is_named)))
+
+    assert start(**dict.fromkeys(before, before)) == [RUNS] * len(before)
+    name_stores(before, 1)
+    for each in after:
+        (tmp_path / each / each / "replicas").unlink()
+        mark_restored(tmp_path / each / each / "store")
+    lists, fleet = dict.fromkeys(after, after) | {before[-1]: before}, [RUNS] * len(after)
+    assert start(late=after, **lists)[:-1] == fleet
+    name_stores(after, 2)
+    assert start(late=before[-1], **lists) == [*fleet, REFUSED]
+    assert start(cut_off=before[-1], **lists) == [*fleet, STOPS]

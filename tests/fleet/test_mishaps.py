@@ -18,7 +18,7 @@ from tests.fleet.test_map import MAP, SLOW
 from tests.fleet.test_ways_out import short_round
 from tests.support.deployment import Deployment
 from tests.support.etcd import needs_etcd
-from tests.support.rounds import assert_sound
+from tests.support.rounds import assert_receipts_are_in
 
 FLAWED = Path(__file__).with_name("flawed.py")
 
@@ -62,9 +62,13 @@ def test_results_that_a_shard_failed_to_take_are_not_confirmed_unwritten(site):
     fleet = flawed(site, "a", "a_delivery_fails")
     fleet.restart_agents("--receipts=receipts")
     (trigger := site.directory / "trigger").touch()
-    fleet.round("start", "--wait")
+    fleet.round("start")
+    receipts = [site.directory / "receipts" / f"v00{n}.jsonl" for n in range(3)]
+    site.eventually(lambda: all(each.exists() and each.stat().st_size for each in receipts))
+    fleet.round("cancel", "--wait")
     assert not trigger.exists()
-    assert_sound(site, 1)
+    site.run("fetch", "1", "--state=data", "--out=map")
+    assert_receipts_are_in(site, site.directory / "map")
 
 
 def test_the_schedule_starts_no_round_after_a_pause(site):

@@ -63,13 +63,13 @@ def upgrade(site, fleet, worker):
     assert site.run("status", CONFIG).count(LATER) == 5
 
 
-def invite(site):
+def invite(site, answer="Start d and e"):
     text, first = (site.directory / "fleet.toml").read_text(), free_range(2 * PORTS)
     for name, port in ("d", first), ("e", first + PORTS):
         text += f'[[replica]]\nname = "{name}"\nhost = "127.0.0.1"\nport = {port}\n'
     (site.directory / "five.toml").write_text(text)
     growing = site.start("grow", "--config=five.toml", stdout=subprocess.PIPE)
-    assert "Start d and e" in growing.stdout.readline()
+    assert any(answer in line for line in growing.stdout)
     return growing
 
 
@@ -146,6 +146,45 @@ def test_a_growth_ends_by_itself_although_its_command_and_then_every_replica_is_
         fleet.until(lambda status: [each.state for each in status.replicas] == ["up"] * 5)
     assert fleet.client.manifest().version == 1
     assert "and then two new ones" in site.run("grow", CONFIG, status=2)
+
+
+@needs_etcd
+def test_a_growth_waits_for_a_dead_replica_and_a_mended_file_and_outlasts_a_death(site):
+    fleet, root = Deployment(site, "abc", "etcd", every_hours=0), site.directory
+    fleet.until_up()
+    fleet.stop("c")
+    fleet.until(lambda status: status.replicas[2].state == "down")
+    invite(site, answer="Nothing changes without c").kill()
+    head, _, tail = (root / "five.toml").read_text().rpartition("127.0.0.1")
+    (root / "mistyped.toml").write_text(f"{head}127.0.0.2{tail}")
+    start_newcomers(site, fleet)
+    assert "e is at 127.0.0.2" in site.run("grow", "--config=mistyped.toml", status=2)
+    growing = site.start("grow", "--config=five.toml", stdout=subprocess.PIPE)
+    assert "Paused" in fleet.round("pause")
+    for each in root.glob("data/c*/"):
+        shutil.rmtree(each)
+    replacement = site.start("coordinator", "--config=five.toml", "--name=c")
+    site.eventually((root / "data" / "a" / "newcomers").exists)
+    replacement.kill()
+    site.eventually((root / "data" / "d.control" / "etcd").exists)
+    fleet.until(bool)
+    assert "Resumed" in fleet.round("resume")
+    fleet.start("c")
+    assert "a, b, c, d, e, and all are up" in growing.communicate(timeout=240)[0]
+
+
+def test_a_restore_renames_a_replica_on_its_own_machine(site):
+    fleet = Deployment(site, "a", "embedded", every_hours=0)
+    site.run("access", "grant", "noc", CONFIG)
+    site.run("backup", CONFIG, "--out=backup")
+    site.run("access", "revoke", "noc", CONFIG)
+    config = site.directory / "fleet.toml"
+    config.write_text(config.read_text().replace('name = "a"', 'name = "x"'))
+    assert "in use" in site.run("restore", "backup", CONFIG, "--name=x", status=2)
+    fleet.stop()
+    site.run("restore", "backup", CONFIG, "--name=x")
+    fleet.start("x")
+    assert "revoked" in site.run("access", "list", CONFIG)
 
 
 def test_a_backup_that_is_damaged_anywhere_replaces_nothing(site):

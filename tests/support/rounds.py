@@ -15,7 +15,11 @@ def assert_sound(site, version, source="--state=data"):
     assert score.targets.accounted.share == 1
     assert score.targets.last_hops.share > 0.95
     assert score.load.overruns == score.links.false == 0
-    files = site.directory / "targets.csv", site.directory / "receipts"
-    receipts, lost = saved_results_are_published(Evidence(*files, out, counters, ()))
-    assert receipts and not lost
+    assert_receipts_are_in(site, out)
     return out
+
+
+def assert_receipts_are_in(site, out):
+    files = site.directory / "targets.csv", site.directory / "receipts"
+    receipts, lost = saved_results_are_published(Evidence(*files, out, None, ()))
+    assert receipts and not lost

@@ -55,7 +55,9 @@ def restore(
     from hopfleet.fleet import upkeep
 
     if check:
-        return print(f"{directory} is sound, and has {_summary(upkeep.check_backup(directory))}.")
+        if (contents := upkeep.check_backup(directory)).lacks:
+            raise HopfleetError(f"{directory} would not restore whole: it has {_summary(contents)}")
+        return print(f"{directory} is sound, and has {_summary(contents)}.")
     if not (name and config):
         raise InputError("give --config and --name, or --check")
     contents, aside = upkeep.restore(directory, read_config(config), name)

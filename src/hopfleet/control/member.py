@@ -13,8 +13,8 @@ import shutil
 import tempfile
 import time
 import zlib
-from collections.abc import Coroutine, Sequence
-from contextlib import nullcontext, suppress
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -81,11 +81,16 @@ _STATUS = Method("etcd.status", type(None), _Status)
 
 
 async def run_member(
-    name: str, members: Sequence[Member], data_dir: Path, credentials: Path
+    name: str,
+    members: Sequence[Member],
+    data_dir: Path,
+    credentials: Path,
+    may_join: Callable[[], Awaitable[bool]] | None = None,
 ) -> None:
     """Keep this member's etcd running until cancelled. `credentials` is their directory.
 
-    etcd is a child of the calling thread, and dies with it.
+    etcd is a child of the calling thread, and dies with it. `may_join` is asked before any seat
+    in a running cluster is touched.
     """
     find_etcd()
     names = [member.name for member in members]
@@ -93,7 +98,7 @@ async def run_member(
         raise InputError(f"etcd needs an odd number of distinct members, {name} among them")
     guard = _Guard(members[names.index(name)], members, data_dir, credentials)
     try:
-        await guard.run()
+        await guard.run(may_join)
     finally:
         await guard.close()
 
@@ -119,7 +124,7 @@ class _Guard:
         self._cut_from = frozenset[str]()  # when its etcd was last stopped
         self._calls: set[asyncio.Task[None]] = set()
 
-    async def run(self) -> None:
+    async def run(self, may_join: Callable[[], Awaitable[bool]] | None) -> None:
         self._server.handle(
             _STATUS, lambda *_: replace(self._status, remoteness_s=self._placing.remoteness_s)
         )
@@ -131,7 +136,7 @@ class _Guard:
             disk = Disk(secrets.token_hex(8), end, is_learner, self._crashed, self._has_moved())
             disk, self._cut_from = replace(disk, cut_from=self._cut_from), frozenset()
             self._status = _Status(waiting=disk)
-            plan = await _first(self._wait_for_plan(disk), self._wait_for_quorum())
+            plan = await _first(self._wait_for_plan(disk), self._wait_for_quorum(may_join))
             disk = self._status.waiting or disk  # of the last attempt
             self._status = _Status(voting=plan is not None, plan=plan)
             work = self._start(plan, disk) if plan else self._rejoin()
@@ -175,11 +180,13 @@ class _Guard:
             await asyncio.wait(calls, timeout=SURVEY_TIMEOUT_S)
         return dict(statuses)
 
-    async def _wait_for_quorum(self) -> None:
+    async def _wait_for_quorum(self, may_join: Callable[[], Awaitable[bool]] | None) -> None:
         while True:
             with suppress(Unavailable):
                 await self._cluster.get(membership.ROLE)
-                return
+                if may_join is None or await may_join():
+                    return
+                await asyncio.sleep(RUNNING_POLL_S)
 
     async def _wait_for_plan(self, disk: Disk) -> Plan | None:
         loop = asyncio.get_running_loop()
@@ -343,14 +350,13 @@ class _Guard:
         self._etcd_dir.parent.mkdir(parents=True, exist_ok=True)
         tempfile.TemporaryFile(dir=self._etcd_dir.parent).close()
         etcd: asyncio.Task[None] | None = None
-        # Of three, no second member finds a quorum while one is out.
-        turn = membership.sole_change(self._cluster) if len(self._members) > 3 else nullcontext()
+        turn = membership.sole_change(self._cluster, self._members)
         try:
             async with asyncio.timeout(CATCH_UP_S), turn:
-                await membership.become_learner(self._cluster, self._me, self._members)
+                peers = await membership.become_learner(self._cluster, self._me, self._members)
                 self._empty_directory()
                 durable.replace(self._learner_mark, b"")
-                etcd = asyncio.create_task(self._run_etcd())
+                etcd = asyncio.create_task(self._run_etcd(peers=peers))
                 await _first(self._catch_up(), asyncio.wait([etcd]))
             await etcd
         except (Unavailable, TimeoutError) as error:
@@ -378,12 +384,12 @@ class _Guard:
                 return
             await asyncio.sleep(WAITING_POLL_S)
 
-    async def _run_etcd(self, new_cluster: str | None = None) -> None:
+    async def _run_etcd(self, new_cluster: str | None = None, peers: Sequence[Member] = ()) -> None:
         self._crashed = False
         with suppress(OSError):  # then etcd fails too, and says why
             durable.replace(self._address_mark, _checked(self._me.peer.encode()))
         status = await run_etcd(
-            self._me, self._members, self._etcd_dir, self._credentials, new_cluster
+            self._me, peers or self._members, self._etcd_dir, self._credentials, new_cluster
         )
         self._crashed = status >= 0  # as opposed to killed
 

@@ -13,8 +13,11 @@ ROLE = "etcd-membership"
 
 
 @asynccontextmanager
-async def sole_change(store: EtcdStore) -> AsyncIterator[None]:
+async def sole_change(store: EtcdStore, members: Sequence[Member]) -> AsyncIterator[None]:
     """With one seat missing from an odd number, a quorum is still a majority of all of them."""
+    if len({each.name for each in members}.union(await _seats(store, members))) <= 3:
+        yield  # no second member finds a quorum while one is out
+        return
     tenure = None
     while tenure is None:
         tenure = await claim(store, await wait_for_vacancy(store, ROLE))
@@ -30,15 +33,25 @@ async def sole_change(store: EtcdStore) -> AsyncIterator[None]:
         keeping.cancel()
 
 
-async def become_learner(store: EtcdStore, me: Member, members: Sequence[Member]) -> None:
-    """Once this returns, a majority without `me` holds all that `me` ever acknowledged."""
+async def become_learner(store: EtcdStore, me: Member, members: Sequence[Member]) -> list[Member]:
+    """Once this returns, a majority without `me` holds all that `me` ever acknowledged.
+
+    Return the peers that its etcd must be told of. In a growth, they are not the `members`.
+    """
     seats = await _seats(store, members)
-    # Another member may have died while it rejoined. Give it back an empty voter's seat.
-    for other in members:
-        seat = seats.get(other.name)
-        if other != me and (seat is None or seat.get("isLearner")):
-            await _reseat(store, other, seat, learner=False)
-    await _reseat(store, me, seats.get(me.name), learner=True)
+    voters = {name for name, seat in seats.items() if not seat.get("isLearner")}
+    # Another member may have died while it joined, and etcd has room for one learner.
+    for name in seats.keys() - voters - {me.name}:
+        await store.send("cluster/member/remove", {"ID": seats[name]["ID"]})
+    # Only an odd number of voters can spare one. An empty seat raises the quorum, so add no other.
+    absent = [each for each in members if each.name not in voters]
+    if me.name in voters and len(voters) % 2 == 0 and absent:
+        await _reseat(store, absent[0], None, learner=False)
+    reply = await _reseat(store, me, seats.get(me.name), learner=True)
+    return [
+        Member(name, "", seat["peerURLs"][0].removeprefix("https://"), "")
+        for name, seat in _by_name(reply, members).items()
+    ]
 
 
 async def promote(store: EtcdStore, me: Member) -> None:
@@ -52,14 +65,21 @@ async def promote(store: EtcdStore, me: Member) -> None:
         await asyncio.sleep(RETRY_S)
 
 
-async def _seats(store: EtcdStore, members: Sequence[Member]) -> dict[str | None, Json]:
-    """By name, so that a member can move. A seat that was never taken has only an address."""
+async def _seats(store: EtcdStore, members: Sequence[Member]) -> dict[str, Json]:
+    return _by_name(await store.send("cluster/member/list", {}), members)
+
+
+def _by_name(reply: Json, members: Sequence[Member]) -> dict[str, Json]:
+    """So that a member can move. A seat that was never taken has only an address."""
     names = {member.peer_url: member.name for member in members}
-    reply = await store.send("cluster/member/list", {})
-    return {seat.get("name", names.get(seat["peerURLs"][0])): seat for seat in reply["members"]}
+    return {
+        seat.get("name") or names.get(seat["peerURLs"][0], seat["ID"]): seat
+        for seat in reply["members"]
+    }
 
 
-async def _reseat(store: EtcdStore, member: Member, seat: Json | None, *, learner: bool) -> None:
+async def _reseat(store: EtcdStore, member: Member, seat: Json | None, *, learner: bool) -> Json:
     if seat is not None:
         await store.send("cluster/member/remove", {"ID": seat["ID"]})
-    await store.send("cluster/member/add", {"peerURLs": [member.peer_url], "isLearner": learner})
+    wanted = {"peerURLs": [member.peer_url], "isLearner": learner}
+    return await store.send("cluster/member/add", wanted)

@@ -54,7 +54,8 @@ class Briefing(msgspec.Struct):
     replica: str
     directory: Directory | None  # for the worker's relay, if this replica knows it
     pool: int | None = None  # of its `Machine`
-    replicas: list[str] = []  # their addresses; the worker's file may lack the last ones
+    replicas: list[str] = []  # their addresses; the worker's file may list more or fewer
+    names: tuple[str, ...] = ()  # theirs
 
 
 class WorkerReport(msgspec.Struct, kw_only=True):

@@ -190,6 +190,7 @@ class Crew:
                         directory,
                         self._machine.pool,
                         self._view.config.addresses,
+                        self._view.config.names,
                     )
                     try:
                         worker.report = await worker.client.call(calls.BRIEF, word, ANSWER_S)

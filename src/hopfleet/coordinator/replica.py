@@ -22,14 +22,16 @@ from hopfleet.coordinator.crew import Crew
 from hopfleet.coordinator.detours import Junction
 from hopfleet.coordinator.events import EventWriter, mount_events
 from hopfleet.coordinator.fitness import ANSWER_S, FAR_S, Fitness
-from hopfleet.coordinator.growth import until_all_are_up
+from hopfleet.coordinator.greetings import Basis
+from hopfleet.coordinator.growth import Growth
 from hopfleet.coordinator.leader import Leader
 from hopfleet.coordinator.processes import ForkServer, Process
 from hopfleet.coordinator.proxy import mount_proxy
 from hopfleet.coordinator.roles import start_role
-from hopfleet.coordinator.roster import Basis, Roster, store_list
+from hopfleet.coordinator.roster import Roster
 from hopfleet.coordinator.state import LEADER, STATE_KEY, Duty, Seat, succession
 from hopfleet.coordinator.status import gather_identities, gather_status
+from hopfleet.coordinator.stored_set import store_list
 from hopfleet.coordinator.view import View
 from hopfleet.core.directory import Directory
 from hopfleet.core.errors import HopfleetError, InputError
@@ -66,6 +68,7 @@ class Note(msgspec.Struct):
     failing: str | None  # why one of its children keeps failing
     map_version: int = 0  # of the one in `map_dir`
     has_grown: bool = False  # its stored list of replicas: all its processes must start again
+    dismissal: str | None = None  # why it is no longer one of the fleet's replicas
 
 
 async def run_replica(
@@ -94,12 +97,15 @@ class _Replica:
         self._looking: asyncio.Future[Copy] | None = None
         self._looker = ThreadPoolExecutor(1)  # a disk that hangs takes up the shared threads
         self._roster = Roster(config, name, self._view.network, Basis.ADMITTED)
+        self._growth = Growth(config, self._roster)
+        self._dismissal: str | None = None
 
     async def run(self, tell: Callable[[Note], None]) -> None:
         view, store = self._view, self._store
         server = Server(view.network)
         store.mount(server)
         self._roster.mount(server)
+        self._growth.mount(server)
         relay = Relay(self._name, view.network, self._directory)
         relay.mount(server)
         self._crew.mount(server)
@@ -152,15 +158,16 @@ class _Replica:
     async def _keep_roster(self) -> None:
         if self._config.source:  # `hopfleet map` has one list for all, and checks it itself
             storing = asyncio.to_thread(store_list, self._config, self._name)
-            await together([self._grow(), storing, self._roster.run()])
+            accepting = self._growth.accept(self._store.count_with)
+            await together([accepting, self._grow(), storing, self._roster.run(), self._stay()])
+
+    async def _stay(self) -> None:
+        self._dismissal = await self._roster.until_dismissed(lambda: self._store.generation)
 
     async def _grow(self) -> None:
-        config, roster = self._config, self._roster
-        replicas = await roster.newcomers(self._store.count_with)
-        before = config.replicas[: config.replicas.index(self._me)]
-        await until_all_are_up(self._view, replicas, partial(roster.have_started, before, replicas))
+        await self._growth.until_its_turn(self._view)
         log.info("restarting, to count with the new replicas")
-        longer = msgspec.structs.replace(config, replicas=replicas)
+        longer = msgspec.structs.replace(self._config, replicas=self._growth.accepted)
         await asyncio.to_thread(store_list, longer, self._name)
         self._has_grown = True
 
@@ -363,7 +370,7 @@ class _Replica:
             note = Note(
                 self._name, children.listing(), self._map_dir, problem, failing, self._map_version
             )
-            note.has_grown = self._has_grown
+            note.has_grown, note.dismissal = self._has_grown, self._dismissal
             if note != told or time.monotonic() >= repeat_at:
                 tell(note)
                 told, repeat_at = note, time.monotonic() + REPEAT_S

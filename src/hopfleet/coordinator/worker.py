@@ -56,6 +56,7 @@ class _Worker:
         self._network, self._machine = config.network(), this_machine(me.cores)
         self._clock = asyncio.get_running_loop().time
         self._replicas = [Client(self._network, address) for address in config.addresses]
+        self._listed = dict(zip(config.names, config.replicas, strict=True))
         self._reached_by: dict[Client, bool] = {}  # the replicas that answer
         self._refusals: dict[Client, str] = {}
         self._trouble: str | None = None
@@ -77,15 +78,16 @@ class _Worker:
 
     async def _call_all(self) -> NoReturn:
         async with asyncio.TaskGroup() as tasks:
-            callers: list[asyncio.Task[NoReturn]] = []
+            called: list[Client] = []
             while True:
-                new = self._replicas[len(callers) :]
-                callers += [tasks.create_task(self._keep_calling(each)) for each in new]
+                for replica in set(self._replicas) - set(called):
+                    tasks.create_task(self._keep_calling(replica))
+                called = self._replicas
                 await asyncio.sleep(CALL_S)
 
-    async def _keep_calling(self, replica: Client) -> NoReturn:
+    async def _keep_calling(self, replica: Client) -> None:
         joining = calls.Joining(self._me.name, self._me.address)
-        while True:
+        while replica in self._replicas:
             try:
                 self._reached_by[replica] = await replica.call(calls.JOIN, joining, ANSWER_S)
                 self._refusals.pop(replica, None)
@@ -93,6 +95,9 @@ class _Worker:
                 self._reached_by.pop(replica, None)
                 self._refusals[replica] = str(error)
             await asyncio.sleep(CALL_S)
+        replica.close()
+        self._reached_by.pop(replica, None)
+        self._refusals.pop(replica, None)
 
     def _report(self, briefing: calls.Briefing, _: Peer) -> calls.WorkerReport:
         # Replicas hear of a change one after another, so it keeps to one of them.
@@ -100,8 +105,7 @@ class _Worker:
         if briefing.directory and is_heeded:
             self._briefing, self._briefed_at = briefing, self._clock()
         self._speedometer.heeds_waits &= briefing.pool != self._machine.pool
-        new = briefing.replicas[len(self._replicas) :]
-        self._replicas += [Client(self._network, address) for address in new]
+        self._count_with(self._briefing)
         return calls.WorkerReport(
             name=self._me.name,
             address=self._me.address,
@@ -111,6 +115,18 @@ class _Worker:
             trouble=self._trouble or self._children.failing,
             memories=self._relay.memories(),
         )
+
+    def _count_with(self, briefing: calls.Briefing) -> None:
+        """The replicas say who they are, and the file only how to reach those that it lists."""
+        replicas = tuple(
+            self._listed.get(name) or replace(self._config.replicas[0], name=name, address=address)
+            for name, address in zip(briefing.names, briefing.replicas, strict=False)
+        )
+        if replicas and replicas != self._config.replicas:
+            self._config = replace(self._config, replicas=replicas)
+            known = {each.address: each for each in self._replicas}
+            addresses = self._config.addresses
+            self._replicas = [known.get(at) or Client(self._network, at) for at in addresses]
 
     def _is_briefed(self) -> bool:
         return self._clock() < self._briefed_at + SILENT_S

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from hopfleet.control.daemon import check_etcd
 from hopfleet.coordinator.config import NAME_PATTERN, Config, Worker
 from hopfleet.coordinator.logs import log_to_stderr
-from hopfleet.coordinator.roster import admit, as_stored
+from hopfleet.coordinator.roster import admit
 from hopfleet.core.errors import InputError
 from hopfleet.fleet.services import replica_services, worker_service
 from hopfleet.fleet.supervisor import Supervisor, exclusive
@@ -32,13 +32,20 @@ def run_coordinator(config: Config, name: str) -> NoReturn:
     with exclusive(config.data / f"{name}.lock"):
         check_free(replica.address, "cannot listen on")
         while True:
-            running = as_stored(config, name)
-            asyncio.run(admit(running, name, network))
+            running = asyncio.run(admit(config, name, network))
             with Supervisor(config.data / f"{name}.processes.json") as supervisor:
                 supervisor.add(replica_services(running, replica, supervisor.tell))
-                while not any(note.has_grown for note in supervisor.step()):
-                    pass
+                _until_grown(supervisor)
             supervisor.heed_signals()
+
+
+def _until_grown(supervisor: Supervisor) -> None:
+    while True:
+        for note in supervisor.step():
+            if note.dismissal:
+                raise InputError(note.dismissal)
+            if note.has_grown:
+                return
 
 
 def run_worker(

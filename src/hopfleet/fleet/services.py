@@ -9,12 +9,15 @@ from hopfleet.agent.process import run_agent
 from hopfleet.control import embedded
 from hopfleet.coordinator.backend import FleetBackend
 from hopfleet.coordinator.config import API_SUFFIX, Config, Replica
+from hopfleet.coordinator.greetings import is_of_the_set
 from hopfleet.coordinator.processes import ForkServer, until_terminated
 from hopfleet.coordinator.replica import STOP_S, Note, run_replica
 from hopfleet.coordinator.worker import serve_as_worker
 from hopfleet.core.job import Vantage
 from hopfleet.fleet.supervisor import Service
 from hopfleet.net import TlsNetwork, agent_file
+
+CONTROL_SUFFIX = ".control"  # after its replica's name
 
 
 def replica_services(
@@ -61,7 +64,7 @@ def agent_service(
 
 
 def control_dir(config: Config, replica: Replica) -> Path:
-    return config.data / f"{replica.name}.control"
+    return config.data / (replica.name + CONTROL_SUFFIX)
 
 
 def _etcd(config: Config, replica: Replica) -> Service:
@@ -70,7 +73,9 @@ def _etcd(config: Config, replica: Replica) -> Service:
     directory, members = control_dir(config, replica), [each.member for each in config.replicas]
 
     def serve() -> object:
-        return until_terminated(run_member(replica.name, members, directory, config.credentials))
+        may_join = partial(is_of_the_set, config, replica.name) if config.source else None
+        member = run_member(replica.name, members, directory, config.credentials, may_join)
+        return until_terminated(member)
 
     return Service("control", directory.name, serve, directory, replica.member.guard, runs="etcd")
 

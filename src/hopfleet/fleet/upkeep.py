@@ -7,20 +7,24 @@ import tempfile
 import time
 from collections.abc import Callable
 from contextlib import ExitStack, closing, suppress
+from functools import reduce
+from operator import or_
 from pathlib import Path
 
 from hopfleet.coordinator import calls
 from hopfleet.coordinator.config import API_SUFFIX, STORE, Config
+from hopfleet.coordinator.growth import INVITE
 from hopfleet.coordinator.operator import Operator
-from hopfleet.coordinator.roster import GREET_S, INVITE
+from hopfleet.coordinator.roster import GREET_S
+from hopfleet.coordinator.stored_set import owners, read_list
 from hopfleet.core import durable
 from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.staging import new_directory
-from hopfleet.fleet.services import control_dir
+from hopfleet.fleet.services import CONTROL_SUFFIX
 from hopfleet.fleet.supervisor import exclusive
 from hopfleet.net import Client, Network, Refused, TlsNetwork, Unavailable, operator_file
 from hopfleet.store.backups import CONTENTS, Contents, checked, copy_store, write_contents
-from hopfleet.store.disk import Disk, read_marks
+from hopfleet.store.disk import Disk, mark_restored, read_marks
 from hopfleet.store.marks import Marks
 
 _INSIDE = Path("replica", STORE)  # as in `data`, so that --state reads a backup's maps
@@ -39,22 +43,32 @@ def check_backup(backup: Path) -> Contents:
 
 
 def restore(backup: Path, config: Config, name: str) -> tuple[Contents, Path | None]:
-    """Also return where the replica's earlier data is now, if it had any."""
-    home, control = config.data / name, control_dir(config, config.replica(name))
+    """Also return where the earlier data is now, if there was any.
+
+    That includes whatever `data` holds of replicas that the restore removes or renames.
+    """
+    config.replica(name)
     check_backup(backup)
     durable.make_folder(config.data)
-    with (
-        exclusive(config.data / f"{name}.lock"),
-        tempfile.TemporaryDirectory(dir=config.data) as at,
-    ):
+    home, names = config.data / name, config.names
+    outdated = {name} | {
+        each
+        for each in owners(config)
+        if each not in names or read_list(config, each) not in (None, names)
+    }
+    with ExitStack() as stack:
+        for owner in outdated:
+            stack.enter_context(exclusive(config.data / f"{owner}.lock"))
+        at = stack.enter_context(tempfile.TemporaryDirectory(dir=config.data))
         contents = checked(store := shutil.copytree(backup / _INSIDE, Path(at) / _INSIDE))
         (store / CONTENTS).unlink()
+        mark_restored(store)
         # What has been revoked since the backup stays revoked.
-        asyncio.run(Disk(store).remember(Marks(access=read_marks(home / STORE).access)))
+        since = (Marks(access=read_marks(config.store_dir(each)).access) for each in outdated)
+        asyncio.run(Disk(store).remember(reduce(or_, since)))
         os.sync()
-        earlier = [
-            each for each in (control, home.with_name(name + API_SUFFIX), home) if each.exists()
-        ]
+        folders = (owner + end for owner in outdated for end in (CONTROL_SUFFIX, API_SUFFIX, ""))
+        earlier = [path for each in folders if (path := config.data / each).exists()]
         aside = (
             Path(tempfile.mkdtemp(prefix=f"{name}.replaced-", dir=config.data)) if earlier else None
         )

@@ -16,14 +16,15 @@ import msgspec
 
 from hopfleet.core import durable
 from hopfleet.core.errors import HopfleetError, InputError
-from hopfleet.net import Network
+from hopfleet.net import Client, Network
 from hopfleet.store import segments
 from hopfleet.store.disk import SEGMENTS, STATE, Disk, read_marks
 from hopfleet.store.errors import PASSING, raise_if_unwritable
 from hopfleet.store.logs import History
 from hopfleet.store.marks import EVENTS, JOB, MAP, Bundle, Marks, Segment
+from hopfleet.store.protocol import Holdings
 from hopfleet.store.quorum import Replicas, merged
-from hopfleet.store.server import take_published
+from hopfleet.store.server import copy_missing
 from hopfleet.store.shelf import Shelf
 
 CONTENTS = "contents.json"
@@ -49,10 +50,10 @@ async def copy_store(network: Network, addresses: Sequence[str], directory: Path
     with closing(Replicas(network, addresses)) as replicas:
         for _ in range(PASSES):
             try:
-                holdings = await asyncio.wait_for(replicas.merge(Marks()), MAJORITY_S)
+                holdings = await asyncio.wait_for(_one_cut(replicas), MAJORITY_S)
                 await disk.remember(merged(holdings.values()))
                 for replica, held in holdings.items():
-                    await take_published(replica, held, disk)
+                    await copy_missing(replica, held, disk)
             except TimeoutError:
                 raise HopfleetError("no majority of the replicas answers") from None
             except PASSING as error:
@@ -66,6 +67,21 @@ async def copy_store(network: Network, addresses: Sequence[str], directory: Path
                     return contents
             await asyncio.sleep(PAUSE_S)
     raise HopfleetError(f"the replicas kept failing while they were copied: {failure}")
+
+
+async def _one_cut(replicas: Replicas) -> dict[Client, Holdings]:
+    """Lists that hold all that their marks speak of.
+
+    A mark is set only once a majority has what it stands for. But one replica may answer before
+    that, and another, which lags, after the mark. So the marks must be those of an earlier look.
+    """
+    before = None
+    while True:
+        marks = merged((holdings := await replicas.merge(Marks())).values())
+        steps = marks.round, marks.sealed, marks.maps, marks.first_round, marks.first_events
+        if (now := (*steps, marks.editions)) == before:
+            return holdings
+        before = now
 
 
 def survey(directory: Path) -> Contents:

@@ -179,13 +179,21 @@ class Store:
         Raise Fenced if a later builder is at work.
         """
         snapshot, writer = await self._logs.take_over(Log(MAP, version), epoch)
-        if snapshot.records:
-            bundle = Bundle.parse(snapshot.records[0].read().decode())
+        bundle = Bundle.parse(snapshot.records[-1].read().decode()) if snapshot.records else None
+        if bundle and await self._stands(bundle):
             await to_thread(shutil.rmtree, built)
         else:
             bundle = await self._replicate(MAP, version, built)
             await writer.append(bundle.name.encode())
         await self._merge(Marks(round=round, published=round, maps={version: bundle.digest}))
+
+    async def _stands(self, chosen: Bundle) -> bool:
+        """Not if no replica has either the map or word of its publication, as after a restore."""
+        try:
+            async with self._open(chosen):
+                return True
+        except Lost:
+            return chosen.number in self._marks.maps
 
     @asynccontextmanager
     async def open_map(
@@ -247,7 +255,7 @@ class Store:
         marks = merged(holdings)
         if any(each.marks != marks for each in holdings):
             await self._merge(marks)  # or another majority might tell of less
-        self._marks |= marks
+        self._hear(marks)
         return Highest(
             round=marks.round,
             sealed=0 < marks.round <= marks.sealed,
@@ -266,8 +274,12 @@ class Store:
 
     async def _merge(self, marks: Marks) -> dict[Client, set[Bundle]]:
         holdings = await self._replicas.merge(marks)
-        self._marks |= merged(holdings.values())
+        self._hear(merged(holdings.values()))
         return {client: each.bundles for client, each in holdings.items()}
+
+    def _hear(self, marks: Marks) -> None:
+        """A worker outlives a restore, after which what it heard before no longer holds."""
+        self._marks = marks if self._marks.contradicts(marks) else self._marks | marks
 
     async def _read(self, round: int, marks: Marks) -> Batches:
         snapshot = await self._logs.read(round, lambda log: log.shard is not None, marks)
@@ -364,7 +376,10 @@ class Store:
         remnants: list[tuple[Client, Remnant]] = []
         for client in self._replicas.clients:
             try:
-                if bundle in (await client.call(MERGE, Marks(), CALL_S)).bundles:
+                holdings = await client.call(MERGE, Marks(), CALL_S)
+                if not self._marks.contradicts(holdings.marks):
+                    self._hear(holdings.marks)
+                if bundle in holdings.bundles:
                     holders.append(client)
                 elif not holders:
                     with suppress(Refused):  # by an earlier release

@@ -62,7 +62,7 @@ class Disk:
             partial.unlink(missing_ok=True)
         at_stop = state.items_at_stop
         is_whole = at_stop is not None and self._count_items() >= at_stop
-        self.stopped_cleanly = is_whole and state.home_at_stop == self._home()
+        self.stopped_cleanly = is_whole and state.home_at_stop == _home(self._anchor)
 
     @property
     def sound(self) -> bool:
@@ -73,10 +73,13 @@ class Disk:
             same = False
         return same and not self._damaged
 
+    def check(self, marks: Marks) -> None:
+        if self.marks.contradicts(marks) or not self.marks.is_meant(marks.meant_for):
+            raise Refused("one of the two has another fleet's `data`, or is from before a restore")
+
     async def remember(self, marks: Marks) -> None:
         """The marks apply at once, and are durable on return."""
-        if self.marks.contradicts(marks):
-            raise Refused("one of the two replicas has another fleet's `data`")
+        self.check(marks)
         self.marks |= marks
         async with self._writing_marks:
             if (marks := self.marks) != self._durable_marks:
@@ -84,11 +87,7 @@ class Disk:
                 self._durable_marks = marks
 
     def note_clean_stop(self) -> None:
-        _write_state(self._state_path, _State(self.marks, self._count_items(), self._home()))
-
-    def _home(self) -> tuple[int, int]:
-        status = os.fstat(self._anchor)
-        return status.st_ino, status.st_ctime_ns
+        _write_state(self._state_path, _State(self.marks, self._count_items(), _home(self._anchor)))
 
     async def append(self, segment: Segment, payloads: list[tuple[int, bytes]]) -> None:
         known = self._offsets.get(segment, {})
@@ -179,6 +178,22 @@ class Disk:
 def _write_state(path: Path, state: _State) -> None:
     body = bytes([FORMAT]) + msgspec.msgpack.encode(state)
     durable.replace(path, zlib.crc32(body).to_bytes(4) + body)
+
+
+def mark_restored(directory: Path) -> None:
+    """Let a copy of a store begin a new generation, which whatever outlived the old cannot change.
+
+    One that is where it was when it stopped is no copy.
+    """
+    state = _read_state(path := directory / STATE)
+    is_in_place = state.home_at_stop and state.home_at_stop == _home(directory / SEGMENTS)
+    if state.marks.is_named and not is_in_place:
+        _write_state(path, _State(state.marks.restored(zlib.crc32(path.read_bytes()))))
+
+
+def _home(folder: Path | int) -> tuple[int, int]:
+    status = os.stat(folder)  # noqa: PTH116
+    return status.st_ino, status.st_ctime_ns
 
 
 def read_marks(directory: Path) -> Marks:

@@ -89,7 +89,7 @@ class Snapshot:
             self.counts[segment] = max(count, self.counts[segment])
         # A writer saves one record at a time, so only the last can be short of a majority.
         if any(end - 1 not in each for each in held):
-            last = Record(latest, end - 1, own[-1].read())
+            last = Record(latest, end - 1, own[-1].read(), replicas.names)
             await replicas.ask(
                 lambda client: client.call(protocol.SPREAD, last, TRANSFER_S), replicas.is_majority
             )
@@ -140,7 +140,7 @@ class Writer:
                 f"record {self._next:,} has {len(payload):,} bytes; the limits are "
                 f"{protocol.MAX_RECORDS:,} records of {protocol.MAX_RECORD_BYTES:,} bytes"
             )
-        record, self._next = Record(self._segment, self._next, payload), None
+        record, self._next = Record(self._segment, self._next, payload, self._replicas.names), None
         await self._replicas.ask(
             lambda client: client.call(protocol.APPEND, record, TRANSFER_S), self._is_saved
         )

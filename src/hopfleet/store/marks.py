@@ -3,6 +3,7 @@
 from typing import Annotated, NamedTuple, Self, TypeAlias
 
 import msgspec
+from msgspec.structs import replace
 
 from hopfleet.core.access import Entry, latest_entries
 from hopfleet.core.history import last_editions
@@ -101,8 +102,14 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     maps: dict[int, Digest] = {}  # the published ones, by version
     access: dict[str, Entry] = {}  # named tokens and revoked agents, by their keys
     incarnations: dict[int, int] = {}  # by replica; it takes a new one whenever it catches up
-    names: frozenset[int] = frozenset()  # drawn for the fleet by its first replicas
-    is_named: bool = False  # a majority has had them, so any two such sets of one fleet meet
+    # A fleet's *generation* lasts from its founding or a restore until the next restore.
+    names: frozenset[int] = frozenset()  # drawn for the generation by its first replicas
+    is_named: bool = False  # a majority has had them, so any two such sets of a generation meet
+    former: frozenset[int] = frozenset()  # the names in the backup that it was restored from
+    backups: frozenset[int] = frozenset()  # that backup's checksum
+    # These two belong to a call, and are not kept.
+    meant_for: frozenset[int] = frozenset()  # the names that the caller knows, if any
+    sender: int = 0  # the caller's place among the replicas, if it is one
 
     def __or__(self, other: "Marks") -> "Marks":
         first_version = max(self.first_version, other.first_version)
@@ -123,6 +130,8 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
             access=latest_entries(self.access, other.access),
             names=self.names | other.names,
             is_named=self.is_named or other.is_named,
+            former=self.former | other.former,
+            backups=self.backups | other.backups,
         )
         for marks in self, other:
             for log, term in marks.fences.items():
@@ -135,11 +144,49 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
                 merged.incarnations[replica] = max(number, merged.incarnations.get(replica, 0))
         return merged
 
+    @property
+    def generation(self) -> "Marks":
+        return Marks(
+            names=self.names, is_named=self.is_named, former=self.former, backups=self.backups
+        )
+
+    @property
+    def is_restored(self) -> bool:
+        """And has yet to join a generation, or to found one."""
+        return bool(self.backups) and not self.is_named
+
+    def restored(self, checksum: int) -> "Marks":
+        return replace(
+            self,
+            names=frozenset(),
+            is_named=False,
+            former=self.names,
+            backups=frozenset({checksum}),
+        )
+
+    def is_other_than(self, names: frozenset[int]) -> bool:
+        """Whether those are known to be another generation's."""
+        return self.is_named and bool(names) and self.names.isdisjoint(names)
+
+    def is_meant(self, names: frozenset[int]) -> bool:
+        """By a caller who knows those. A restored disk is not, until it has joined them."""
+        is_open = not (names and (self.is_named or self.is_restored))
+        return is_open or not self.names.isdisjoint(names)
+
     def contradicts(self, other: "Marks") -> bool:
-        """Whether these are the marks of two fleets. One version never has two contents."""
-        if self.is_named and other.is_named and self.names.isdisjoint(other.names):
+        """Whether these are the marks of two generations. One version never has two contents."""
+        if self._excludes(other) or other._excludes(self):
             return True
         return any(other.maps.get(version, ours) != ours for version, ours in self.maps.items())
+
+    def _excludes(self, other: "Marks") -> bool:
+        if other.is_named:
+            return self.is_other_than(other.names)
+        if not other.former or self.backups & other.backups:
+            return False
+        if self.is_named:  # a backup that was restored on a minority is only an old disk
+            return self.is_other_than(other.names or other.former)
+        return bool(self.former) and self.former.isdisjoint(other.former)
 
     def keeps(self, item: Log | Bundle) -> bool:
         if item.kind == DRAFT:

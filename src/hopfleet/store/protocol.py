@@ -49,7 +49,8 @@ class Vote(msgspec.Struct, kw_only=True):
 
     serving: bool  # it has caught up
     incarnations: dict[int, int]  # of all replicas, as far as this one knows
-    replicas: list[str] = []  # their addresses, for a caller who has not heard of the last ones
+    replicas: list[str] = []  # their addresses. Majorities are counted by this list alone
+    place: int = -1  # the voter's own in it. The caller fills it in for an earlier release
 
 
 class Holdings(Vote):
@@ -63,6 +64,7 @@ class Record(msgspec.Struct, array_like=True):
     segment: Segment
     sequence: SequenceNumber
     payload: bytes
+    meant_for: frozenset[int] = frozenset()  # as in `Marks`
 
 
 class Receipt(Vote):

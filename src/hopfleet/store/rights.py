@@ -5,6 +5,8 @@ An operator only reads. A worker saves findings, but begins, publishes and prune
 
 from typing import TypeVar, cast
 
+from msgspec.structs import replace
+
 from hopfleet.net import Denied, Method, Role
 from hopfleet.net.wire import Reply
 from hopfleet.store.marks import JOB, Marks
@@ -23,7 +25,8 @@ def allowed(role: Role, method: Method[T, Reply], request: T) -> T:
         fences = {log: term for log, term in request.fences.items() if log.shard is not None}
         # One that finds a saved record lost on every replica sets the round aside.
         lost = request.unbuilt
-        return cast(T, Marks(epoch=request.epoch, fences=fences, sealed=lost, unbuilt=lost))
+        marks = Marks(epoch=request.epoch, fences=fences, sealed=lost, unbuilt=lost)
+        return cast(T, replace(marks, meant_for=request.meant_for))
     if isinstance(request, Record):
         log = request.segment.log
         if log.shard is None and (log.kind, method.name) != (JOB, SPREAD.name):  # as any reader

@@ -8,11 +8,12 @@ import shutil
 from asyncio import to_thread
 from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
 from contextlib import closing, suppress
-from functools import partial
 from pathlib import Path
 from typing import NoReturn
 
-from hopfleet.net import Client, Method, Network, Server, Unavailable
+from msgspec.structs import replace
+
+from hopfleet.net import Client, Method, Network, Refused, Server, Unavailable
 from hopfleet.net.wire import Reply, Request
 from hopfleet.store import files, protocol, transfer
 from hopfleet.store.disk import Disk
@@ -29,7 +30,7 @@ from hopfleet.store.protocol import (
     Record,
     Vote,
 )
-from hopfleet.store.quorum import RETRY_S, Replicas, covers_all_saved
+from hopfleet.store.quorum import RETRY_S, Replicas, covers_all_saved, has_never_voted
 from hopfleet.store.rights import allowed
 
 REPAIR_S = 1.0  # between comparisons, with one peer after another
@@ -51,7 +52,8 @@ class StoreServer:
         self, network: Network, addresses: Sequence[str], index: int, directory: Path
     ) -> None:
         self._replicas = Replicas(network, addresses)
-        self._connect = partial(Replicas, network, addresses)
+        self._network, self._addresses = network, list(addresses)
+        self._is_new = False  # it has never voted, and so its disk has lost nothing
         self._index = index
         self._directory = directory
         self._disk: Disk | None = None
@@ -79,7 +81,13 @@ class StoreServer:
 
     def count_with(self, addresses: Sequence[str]) -> None:
         """Take in the further replicas of a longer list. Whoever calls this one then does too."""
-        self._replicas.extend(addresses)
+        if len(addresses) >= len(self._addresses):
+            self._addresses = list(addresses)
+            self._replicas.extend(addresses)
+
+    @property
+    def generation(self) -> Marks | None:
+        return self._disk.marks.generation if self._disk else None
 
     @property
     def serving(self) -> bool:
@@ -114,11 +122,11 @@ class StoreServer:
 
         async def ask(peer: Client) -> Holdings | None:
             with suppress(*PASSING):
-                return await peer.call(protocol.MERGE, disk.marks, GLANCE_S)
+                return await self._compare(disk, peer, GLANCE_S)
             return None
 
         wanted: set[Bundle] = set()
-        with closing(self._connect()) as replicas:
+        with closing(Replicas(self._network, self._addresses)) as replicas:
             peers = [each for n, each in enumerate(replicas.clients) if n != self._index]
             answers = await asyncio.gather(*map(ask, peers))
             for peer, holdings in zip(peers, answers, strict=True):
@@ -155,10 +163,20 @@ class StoreServer:
         if disk is not self._disk or not disk.sound:
             raise Unavailable("the replica's disk changed during the call")
         if isinstance(reply, Vote):
-            reply.replicas = [each.address for each in self._replicas.clients]
+            reply.replicas, reply.place = self._addresses, self._index
         return reply
 
+    async def _compare(self, disk: Disk, peer: Client, timeout_s: float = CALL_S) -> Holdings:
+        ours = replace(disk.marks, sender=self._index)
+        theirs = await peer.call(protocol.MERGE, ours, timeout_s)
+        if not disk.marks.contradicts(theirs.marks):  # this disk may have forgotten a growth
+            self.count_with(self._addresses + theirs.replicas[len(self._addresses) :])
+        return theirs
+
     async def _merge(self, disk: Disk, marks: Marks) -> Holdings:
+        disk.check(marks)
+        if marks.sender >= len(self._addresses):
+            raise Refused(f"the caller is not among the fleet's {len(self._addresses)} replicas")
         # An empty disk belongs to the fleet that it catches up from, and not to the first caller.
         is_wary = marks.is_named and not (disk.marks.is_named or self.serving)
         is_durable = False
@@ -188,11 +206,13 @@ class StoreServer:
         return receipt
 
     async def _keep(self, disk: Disk, record: Record) -> Receipt:
-        if await self._would_leave_gap(disk, record):
+        if disk.marks.is_other_than(record.meant_for) or await self._would_leave_gap(disk, record):
             # Not remembered: the restored fleet's own writers may have earlier terms.
             name, term = record.segment
             fence = Marks(fences={name: term._replace(tiebreak=term.tiebreak + 1)})
             return Receipt(serving=False, incarnations=disk.marks.incarnations, refusal=fence)
+        if not disk.marks.is_meant(record.meant_for):
+            raise Unavailable("the replica has been restored, and is catching up")
         await disk.append(record.segment, [(record.sequence, record.payload)])
         return Receipt(serving=self.serving, incarnations=disk.marks.incarnations)
 
@@ -221,16 +241,14 @@ class StoreServer:
         )
 
     async def _stay_current(self) -> NoReturn:
-        clients = self._replicas.clients
-        peers = itertools.cycle([*clients[self._index + 1 :], *clients[: self._index]] or clients)
-        impatient = False
+        turns, impatient = itertools.count(), False
         while True:
             try:
                 if self._disk is None or not self._disk.sound:
                     self._disk = self._incarnation = None
                     self._disk = await to_thread(Disk, self._directory)
                 if self.serving:
-                    await self._repair(self._disk, next(peers))
+                    await self._repair(self._disk, next(turns))
                 else:
                     await self._catch_up(self._disk, trust_clean_stops=impatient)
                     impatient = False
@@ -246,13 +264,19 @@ class StoreServer:
         """No disk can tell that it is old, so take all that the others have before serving."""
 
         def enough(heard: Collection[Holdings]) -> bool:
-            trusted = sum(h.serving or (trust_clean_stops and h.stopped_cleanly) for h in heard)
-            return covers_all_saved(len(self._replicas.clients), len(heard), len(heard) - trusted)
+            self._is_new |= has_never_voted(self._index, len(self._addresses), heard)
+            trusted = sum(
+                each.serving
+                or (trust_clean_stops and each.stopped_cleanly)
+                or (self._is_new and each.place == self._index)
+                for each in heard
+            )
+            return covers_all_saved(len(self._addresses), len(heard), len(heard) - trusted)
 
         async def compare(*, heeds_all: bool) -> dict[Client, Holdings]:
             async with asyncio.timeout(PATIENCE_S):
                 holdings = await self._replicas.ask(
-                    lambda client: client.call(protocol.MERGE, disk.marks, CALL_S),
+                    lambda client: self._compare(disk, client),
                     enough,
                     heeds_all=heeds_all,
                 )
@@ -266,23 +290,24 @@ class StoreServer:
         names = disk.marks.names or frozenset({secrets.randbits(63)})
         await disk.remember(Marks(incarnations={self._index: incarnation}, names=names))
         heard = await compare(heeds_all=True)
-        if 2 * sum(names <= each.marks.names for each in heard.values()) > len(
-            self._replicas.clients
-        ):
+        if 2 * sum(names <= each.marks.names for each in heard.values()) > len(self._addresses):
             await disk.remember(Marks(names=names, is_named=True))
         # Reading every kept map would take minutes. Only those matter that count on this copy.
         for bundle in sorted(filter(disk.marks.keeps, disk.shelf.bundles())):
             copies_elsewhere = sum(bundle in holdings.bundles for holdings in heard.values()) - 1
-            if copies_elsewhere <= len(self._replicas.clients) // 2:
+            if copies_elsewhere <= len(self._addresses) // 2:
                 with suppress(FileNotFoundError):
                     await to_thread(disk.shelf.verify, bundle)
         for peer, holdings in heard.items():
-            await _copy_missing(peer, holdings, disk)
-        self._incarnation, disk.stopped_cleanly = incarnation, False
+            await copy_missing(peer, holdings, disk)
+        self._incarnation, disk.stopped_cleanly, self._is_new = incarnation, False, False
         log.info("caught up, as incarnation %d", incarnation)
 
-    async def _repair(self, disk: Disk, peer: Client) -> None:
-        await take_published(peer, await peer.call(protocol.MERGE, disk.marks, CALL_S), disk)
+    async def _repair(self, disk: Disk, turn: int) -> None:
+        clients = self._replicas.clients
+        peers = [*clients[self._index + 1 :], *clients[: self._index]] or clients
+        peer = peers[turn % len(peers)]
+        await take_published(peer, await self._compare(disk, peer), disk)
 
     async def _every(self, period_s: float, chore: Callable[[Disk], Awaitable[None]]) -> NoReturn:
         while True:
@@ -300,10 +325,10 @@ async def take_published(peer: Client, holdings: Holdings, disk: Disk) -> None:
     holdings.bundles = {
         each for each in holdings.bundles if each.kind != MAP or each.number in disk.marks.maps
     }
-    await _copy_missing(peer, holdings, disk)
+    await copy_missing(peer, holdings, disk)
 
 
-async def _copy_missing(peer: Client, holdings: Holdings, disk: Disk) -> None:
+async def copy_missing(peer: Client, holdings: Holdings, disk: Disk) -> None:
     bundles = sorted(holdings.bundles - disk.shelf.bundles())
     queue: Iterable[Bundle | Segment] = itertools.chain(bundles, holdings.segments)
 
