@@ -1,5 +1,9 @@
 """Named tokens and their scopes."""
 
+import time
+from contextlib import ExitStack, closing, suppress
+from http.client import HTTPConnection, IncompleteRead
+
 import pytest
 
 from hopfleet.api import access
@@ -39,3 +43,23 @@ def test_a_token_from_the_environment_never_travels_in_clear(monkeypatch):
     monkeypatch.setenv("HOPFLEET_TOKEN", "hopfleet_secret")
     with pytest.raises(InputError, match="in clear"):
         Client("unused")._connect("http://fleet.example")
+
+
+@pytest.mark.parametrize("cause", ["revoked", "no majority"])
+def test_what_a_token_has_open_ends_once_it_would_be_refused(url, fleet, cause):
+    headers = {"Authorization": f"Bearer {fleet.grant('noc', 'read')}", "Host": "fleet.example"}
+    with ExitStack() as stack:
+        lines = [HTTPConnection(url.removeprefix("http://"), timeout=20) for _ in range(2)]
+        for line, route in zip(lines, ["/stream", "?after=999&wait=60"], strict=True):
+            stack.enter_context(closing(line)).request("GET", f"/v1/events{route}", None, headers)
+        stream = lines[0].getresponse()
+        assert stream.readline()
+        if cause == "revoked":
+            fleet.entries["noc"] = fleet.entries["noc"]._replace(revoked=True)
+        else:
+            fleet.failure = HopfleetError(cause)
+        assert lines[1].getresponse().status == (401 if cause == "revoked" else 503)
+        deadline = time.monotonic() + 5
+        with suppress(IncompleteRead, ConnectionError):
+            while stream.readline():
+                assert time.monotonic() < deadline

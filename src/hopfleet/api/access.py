@@ -6,19 +6,20 @@ import math
 import ssl
 import time
 from base64 import b64decode
-from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
 from aiohttp import web
 
-from hopfleet.core.access import FOLLOW_S, Entry
-from hopfleet.core.errors import InputError
+from hopfleet.core.access import FOLLOW_S, VALID_S, Entry
+from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.net.identity import coordinator_file
 from hopfleet.net.network import is_loopback, join_address, split_address, tls_context
 from hopfleet.net.tokens import NAMED_PREFIX, Scope, accepted_tokens, digest_of, token_file
 
-LOOKUP_TIMEOUT_S = 3.0
+LOOKUP_TIMEOUT_S = VALID_S - FOLLOW_S
+RECHECK_S = 0.25  # while a request is being answered
 
 
 def api_url(listen: str, replica: str | None = None) -> str:
@@ -47,8 +48,37 @@ class Access:
             self.tls = tls_context(coordinator_file(credentials), server=True)
             self.tls.verify_mode = ssl.CERT_NONE
 
-    async def check(self, request: web.Request, needed: Scope) -> str:
-        """Return who asks, for the log."""
+    @asynccontextmanager
+    async def admitted(self, request: web.Request, needed: Scope) -> AsyncIterator[str]:
+        """Yield who asks, for the log. The block ends as soon as they would be refused."""
+        caller = await self._check(request, needed)
+        if not _offered(request, needed is Scope.READ).startswith(NAMED_PREFIX):
+            yield caller
+            return
+
+        async def until_refused() -> Exception:
+            while True:
+                await asyncio.sleep(RECHECK_S)
+                try:
+                    await self._check(request, needed)
+                except (web.HTTPError, HopfleetError, TimeoutError) as error:
+                    term.reschedule(0)
+                    return error
+
+        watch = asyncio.create_task(until_refused())
+        try:
+            async with asyncio.timeout(None) as term:
+                yield caller
+        except TimeoutError:
+            if not term.expired():
+                raise
+            if request.writer.output_size and request.transport:  # too late for an answer
+                request.transport.abort()
+            raise watch.result() from None
+        finally:
+            watch.cancel()
+
+    async def _check(self, request: web.Request, needed: Scope) -> str:
         reading = needed is Scope.READ
         # The Host test keeps out a web page that points its own name at loopback.
         if reading and not self.tls and is_loopback(_named_host(request)):

@@ -108,10 +108,11 @@ class _Server:
         self.idle.answering(request)
         try:
             usual = Scope.READ if request.method in ("GET", "HEAD") else Scope.TRACE
-            if request.path != HEALTH:
-                needed = self._scopes.get(request.match_info.route, usual)
-                request[CALLER] = await self.access.check(request, needed)
-            return await handler(request)
+            if request.path == HEALTH:
+                return await handler(request)
+            needed = self._scopes.get(request.match_info.route, usual)
+            async with self.access.admitted(request, needed) as request[CALLER]:
+                return await handler(request)
         except _PROBLEMS as error:
             return _problem(error)
 

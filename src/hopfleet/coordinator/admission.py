@@ -5,7 +5,7 @@ import logging
 import time
 from typing import NoReturn
 
-from hopfleet.core.access import FOLLOW_S, Entry
+from hopfleet.core.access import FOLLOW_S, VALID_S, Entry
 from hopfleet.net import Peer, Refused, Role, Server
 from hopfleet.store import Store
 
@@ -37,7 +37,12 @@ async def change_access(store: Store, wanted: Entry | None) -> list[Entry]:
 
 
 async def bar_revoked(server: Server, store: Store) -> NoReturn:
+    """A relay that reaches no majority may still reach a shard. Its agents then go to another."""
+    clock = asyncio.get_running_loop().time
+    server.bar((), clock())
     while True:
+        asked_at = clock()
         agents = (each for each in (await store.access()).values() if each.kind == "agent")
-        server.bar({Peer(Role.AGENT, each.name) for each in agents if each.revoked})
-        await asyncio.sleep(FOLLOW_S)
+        revoked = {Peer(Role.AGENT, each.name) for each in agents if each.revoked}
+        server.bar(revoked, asked_at + VALID_S)
+        await asyncio.sleep(asked_at + FOLLOW_S - clock())

@@ -3,7 +3,8 @@
 from collections.abc import Mapping
 from typing import Literal, NamedTuple, TypeAlias
 
-FOLLOW_S = 2.0  # between a server's looks at the entries
+FOLLOW_S = 1.5  # between a server's looks at the entries
+VALID_S = 4.5  # from a look until it admits nobody by them, since any may have been revoked
 
 Holder: TypeAlias = Literal["token", "agent"]
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections import Counter
 from collections.abc import Awaitable, Callable, Collection
 from functools import partial
@@ -47,6 +48,7 @@ class Server:
         self._listeners: list[Listener] = []
         self._connections: set[_Connection] = set()
         self._barred: Collection[Peer] = ()
+        self._agents_until = math.inf
         self._by_peer: Counter[Peer] = Counter()
         self._running: set[asyncio.Future[Any]] = set()
 
@@ -70,13 +72,13 @@ class Server:
         self._listeners.append(listener)
         return address
 
-    def bar(self, peers: Collection[Peer]) -> None:
-        """From now on refuse the calls of these alone, and end the streams that they have."""
+    def bar(self, peers: Collection[Peer], until: float = math.inf) -> None:
+        """Refuse the calls of these, and end their streams. After `until`, refuse every agent's."""
         for connection in list(self._connections):
             if connection._peer in peers and connection._peer not in self._barred:
                 log.warning("%s is revoked, and has been shut out", connection._peer.name)
                 connection.transport.abort()
-        self._barred = peers
+        self._barred, self._agents_until = peers, until
 
     def close(self) -> None:
         while self._listeners:
@@ -93,6 +95,7 @@ class _Connection(Framer):
         server.accepted += 1
         self._server = server
         self._calls = 0
+        self._clock = asyncio.get_running_loop().time
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
@@ -116,6 +119,8 @@ class _Connection(Framer):
             return False
         if self._peer in self._server._barred:
             error = Unavailable(f"{self._peer.name} is revoked")  # it may be let in again
+        elif self._peer.role is Role.AGENT and self._clock() >= self._server._agents_until:
+            error = Unavailable("no majority of the replicas has said lately who is revoked")
         elif entry is None and self._server._excuse:
             error = Unavailable(self._server._excuse)
         elif entry is None:
