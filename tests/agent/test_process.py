@@ -1,6 +1,7 @@
 """The whole agent, against shards that are only lessors."""
 
 import asyncio
+import itertools
 import json
 import socket
 import subprocess
@@ -10,6 +11,7 @@ from time import monotonic
 
 import pytest
 
+from hopfleet.agent import routes
 from hopfleet.agent.process import run_agent
 from hopfleet.agent.receipts import ReceiptFile
 from hopfleet.agent.session import Session
@@ -52,7 +54,7 @@ class Fleet:
         self.relays.append(asyncio.create_task(relay.run()))
         return await server.listen(f"{host}:1")
 
-    async def shard(self, host, round, epoch):
+    async def shard(self, host, round, epoch, port=1):
         lessor = self.lessor = Lessor(self.job, round, epoch, monotonic())
         results = self.results = []
 
@@ -71,7 +73,7 @@ class Fleet:
         server = Tapped(self.switch.network(host))
         server.fleet = self
         trunks = Trunks(server, receive, lambda: True)
-        self.directory = Directory(round, (await server.listen(f"{host}:1"),))
+        self.directory = Directory(round, (await server.listen(f"{host}:{port}"),))
 
     def sent(self):
         return {r.hop_limit for r in self.results if r.outcome == Outcome.UNANSWERED}
@@ -159,6 +161,28 @@ def test_an_agent_goes_round_a_failed_relay_and_loses_no_result(fault):
         await fleet.probe(3)
         agent.cancel()
 
+    play(scenario)
+
+
+@pytest.mark.parametrize("host", ["c", "worker"])
+def test_a_distant_agent_takes_the_relay_beside_its_shard(host, monkeypatch):
+    async def scenario(vantage):
+        fleet = Fleet(vantage)
+        pairs = itertools.combinations([*"abc", "worker", "oslo"], 2)
+        fleet.switch.delays_s = dict.fromkeys(map(frozenset, pairs), 0.14)
+        *coordinators, worker = [await fleet.coordinator(each) for each in (*"abc", "worker")]
+        await fleet.shard(host, round=1, epoch=1, port=2)
+        if host == "worker":
+            fleet.directory = Directory(1, fleet.directory.shards, hosts={0: worker})
+        network = fleet.switch.network("oslo", Role.AGENT)
+        agent = asyncio.create_task(run_agent(vantage, coordinators, network))
+        while not fleet.lessor.alive:
+            await asyncio.sleep(0.05)
+        assert fleet.carrier == host
+        agent.cancel()
+
+    monkeypatch.setattr(routes.Routes, "_draw", lambda _, address: address)
+    monkeypatch.setattr(routes, "DETOUR_S", (1.0, 1.0))
     play(scenario)
 
 

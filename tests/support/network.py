@@ -12,6 +12,7 @@ class Switch:
 
     def __init__(self, delay_s=0.0):
         self.delay_s = delay_s
+        self.delays_s = {}  # for some pairs of hosts, as frozen sets
         self.listeners = {}
         self.pipes = {}  # as an ordered set, so that a seed replays
         self.cuts = set()  # (from host, to host)
@@ -86,8 +87,8 @@ class _Network:
     def identify(self, transport):
         return transport.peer
 
-    def round_trip_s(self, _transport):
-        return 2 * self.switch.delay_s
+    def round_trip_s(self, transport):
+        return 2 * transport.delay_s
 
 
 class _Pipe(asyncio.Transport):
@@ -100,10 +101,15 @@ class _Pipe(asyncio.Transport):
         self.closing = False
         switch.pipes[self] = None
 
+    @property
+    def delay_s(self):
+        ends = frozenset({self.host, self.other.host})
+        return self.switch.delays_s.get(ends, self.switch.delay_s)
+
     def write(self, data):
         if not self.closing:
             self.queue.append(None if data is None else bytes(data))
-            self.loop.call_later(self.switch.delay_s, self.deliver, 1)
+            self.loop.call_later(self.delay_s, self.deliver, 1)
 
     def deliver(self, newly_due=0):
         self.due += newly_due

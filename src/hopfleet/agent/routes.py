@@ -12,15 +12,16 @@ from typing import NoReturn
 from hopfleet.agent.guard import Guard
 from hopfleet.core.directory import Directory
 from hopfleet.core.history import History
-from hopfleet.core.probes import Ask, Grant
+from hopfleet.core.probes import MAX_DOUBT_S, Ask, Grant
 from hopfleet.core.release import RELEASE
 from hopfleet.net import Client, Network, RpcError
 from hopfleet.relay.calls import HELLO, LINE, REMIND, Delivery, Hello, Outbox, Parcel, Reach
-from hopfleet.relay.stream import Stream
+from hopfleet.relay.stream import TRIP_STEP_S, Stream
 
 # For which a relay may leave a shard out before the next is tried. It is drawn at random, since
 # the handshakes of all agents at once would stall a replica.
 DETOUR_S = 1.0, 5.0
+NEAR_S = MAX_DOUBT_S - 3 * TRIP_STEP_S  # both legs of a route, with room for their errors
 LINGER_S = 1.0  # for the last Grants on a line that is no longer needed
 REMIND_S = 1.0
 PATIENCE_S = 15.0  # before it is worth saying that nothing answers
@@ -88,6 +89,10 @@ class Line:
     def reaches_all(self) -> bool:
         return self.stream.answers and self._reach.is_all
 
+    def excess_s(self, shard: int) -> float:
+        """By how much the way to that shard and back is longer than one that surely does."""
+        return max(self.stream.trip_s + self._reach.trips_s.get(shard, 0.0) - NEAR_S, 0.0)
+
     def ask(self, shard: int, ask: Ask) -> None:
         self.outbox.add(Parcel(shard, ask), len(ask.results))
 
@@ -119,8 +124,8 @@ class Line:
 class Routes:
     """Each shard is reached by the first line that leads to it, in an order that the agent draws.
 
-    A further line is used only while those before it leave something out. `changed` is called
-    whenever a route may have. A worker's relay comes first, if it wins the draw.
+    A further line is used only while those before it leave something out, or are a long way round.
+    `changed` is called whenever a route may have. A worker's relay comes first if it wins the draw.
     """
 
     def __init__(
@@ -145,7 +150,7 @@ class Routes:
 
     def to(self, round: int, shard: int) -> tuple[Line, str] | None:
         """The line, and the owner at its end."""
-        lines = sorted(self._lines, key=lambda line: not line.is_current)
+        lines = sorted(self._lines, key=lambda line: (not line.is_current, line.excess_s(shard)))
         found = ((line, line.reach.address(round, shard)) for line in lines)
         return next(((line, owner) for line, owner in found if owner), None)
 
@@ -171,6 +176,7 @@ class Routes:
                     if first != self._lines[0].client.address:
                         self._lines.insert(0, self._line(first))
                         running.insert(0, tasks.create_task(self._lines[0].run()))
+                self._add_hosts(len(running))
                 before, needed, now = needed, self._needed(), monotonic()
                 if needed != before:
                     due_at = now + (LINGER_S if needed else uniform(*DETOUR_S))
@@ -199,19 +205,32 @@ class Routes:
             return self._lines[0].client.address
         return min((self._replicas[0].client.address, *line.reach.relays), key=self._draw)
 
+    def _add_hosts(self, in_use: int) -> None:
+        """The last resort for a distant shard on a worker is that worker's own relay."""
+        found = self.offered(0) or Directory()
+        routes = ((shard, self.to(found.round, shard)) for shard in found.hosts)
+        wanted = {found.hosts[n] for n, route in routes if route and route[0].excess_s(n)}
+        for line in self._lines[in_use:]:
+            if line not in self._replicas and line.client.address not in wanted:
+                self._lines.remove(line)
+                line.client.close()
+        self._lines += map(self._line, wanted - {line.client.address for line in self._lines})
+
     def _relays(self) -> list[Client]:
         """The replicas'. Those in use come first."""
         return [each.client for each in sorted(self._replicas, key=lambda r: not r.stream.answers)]
 
     def _needed(self) -> int:
-        """How many of the first lines reach every shard that has an owner, or 0 if all don't."""
+        """How many of the first lines are near every shard with an owner, or 0 if all aren't."""
         found = self.offered(0) or Directory()
         missing = set(range(len(found.shards)))
         for count, line in enumerate(self._lines, 1):
             if not line.is_current:
                 continue
-            missing = {shard for shard in missing if not line.reach.address(found.round, shard)}
-            if line.reaches_all or (found.shards and not missing):
+            reached = {shard for shard in missing if line.reach.address(found.round, shard)}
+            distant = set(filter(line.excess_s, reached))
+            missing = distant if line.reaches_all else (missing - reached) | distant
+            if not missing and (line.reaches_all or found.shards):
                 return count
         return 0
 

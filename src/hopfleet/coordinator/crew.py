@@ -87,6 +87,12 @@ class Crew:
     def relays(self) -> tuple[str, ...]:
         return relays_among(self.reports())
 
+    def hosts(self) -> dict[int, str]:
+        workers = (
+            self._workers.get(seat.replica) if seat else None for seat in self._view.shards()
+        )
+        return {shard: each.joining.address for shard, each in enumerate(workers) if each}
+
     async def place(self, duty: Duty, vacancy: Vacancy) -> bool:
         """Have a worker start the role, unless it is better off on a replica."""
         hosted, last = self._hosted(duty), self._last_hosts(duty)

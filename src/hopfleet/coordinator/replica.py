@@ -174,7 +174,8 @@ class _Replica:
     def _directory(self) -> Directory | None:
         if self._fitness.is_too_far:
             return None
-        return msgspec.structs.replace(self._view.directory(), relays=self._crew.relays())
+        found, crew = self._view.directory(), self._crew
+        return msgspec.structs.replace(found, relays=crew.relays(), hosts=crew.hosts())
 
     async def _health(self) -> calls.Health:
         directory = self._config.store_dir(self._name)

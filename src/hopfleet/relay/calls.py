@@ -24,6 +24,7 @@ T = TypeVar("T")
 class Reach(msgspec.Struct, frozen=True):
     directory: Directory = Directory()  # of the shards that answer a relay
     is_all: bool = False  # it is sure that no other shard has an owner
+    trips_s: dict[int, float] = {}  # from the relay to each shard that is not beside it
 
 
 class Parcel(msgspec.Struct, Generic[T], array_like=True, gc=False):

@@ -138,7 +138,9 @@ class Relay:
         answering = {shard for shard, trunk in self._trunks.items() if trunk.stream.answers}
         shards = (each if i in answering else None for i, each in enumerate(self._found.shards))
         directory = replace(self._found, shards=tuple(shards))
-        if (reach := Reach(directory, is_fresh and directory == self._found)) != self._announced:
+        trips_s = {n: trip_s for n, each in self._trunks.items() if (trip_s := each.stream.trip_s)}
+        reach = Reach(directory, is_fresh and directory == self._found, trips_s)
+        if reach != self._announced:
             self._announced = reach
             for line in self._lines.values():
                 line.send(Delivery([], reach))

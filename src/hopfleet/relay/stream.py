@@ -10,6 +10,7 @@ from hopfleet.net.wire import Reply, Request
 from hopfleet.relay.calls import PING_S, SILENT_S
 
 RETRY_S = 0.1
+TRIP_STEP_S = 0.05  # a smaller change may be a delayed acknowledgement, and moves no route
 
 log = logging.getLogger(__name__)
 
@@ -29,6 +30,7 @@ class Stream(Generic[Request, Reply]):
         changed: Callable[[], None] = lambda: None,
     ) -> None:
         self.answers = False
+        self.trip_s = 0.0  # the network's round trip, roughly
         self.error: RpcError | None = None  # that ended the last connection
         self._method, self._ping, self._hear, self._changed = method, ping, hear, changed
         self._send: Callable[[Request], None] | None = None
@@ -42,7 +44,7 @@ class Stream(Generic[Request, Reply]):
             self._send(request)
 
     async def run(self, client: Client) -> None:
-        self.error = None
+        self.error, self._client = None, client
         while True:
             self._send, ended = client.stream(self._method, self._listen)
             self._send(self._ping)
@@ -76,6 +78,9 @@ class Stream(Generic[Request, Reply]):
         self._connected, self._unanswered = True, 0
         if self._timer.when() < self._loop.time() + PING_S:  # so a busy line never wakes for it
             self._turn_after(2 * PING_S)
+            if abs((trip_s := self._client.round_trip_s or 0.0) - self.trip_s) > TRIP_STEP_S:
+                self.trip_s = trip_s
+                self._changed()
         self._hear(reply)
         if not self.answers:
             self._set(True)
