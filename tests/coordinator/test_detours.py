@@ -2,12 +2,14 @@
 
 import asyncio
 from contextlib import suppress
+from unittest import mock
 
 import msgspec
 import pytest
 
 from hopfleet.coordinator import calls
 from hopfleet.coordinator.detours import RETURN_S, Junction, Route
+from hopfleet.coordinator.view import View
 from hopfleet.net import Client, Denied, Method, Refused, Role, Server, Unavailable
 from tests.support.network import Switch
 from tests.support.simulated_loop import simulate
@@ -85,4 +87,16 @@ def test_a_replica_lends_an_operator_no_rights():
                 await client.call(calls.PASS_ON, calls.Passed(address, method.name, nothing, 1.0))
 
     assert all(Role.OPERATOR in each.callers for each in calls.FOR_OPERATORS)
+    simulate(scenario())
+
+
+def test_routes_to_shards_that_are_gone_keep_no_connections_of_their_own():
+    async def scenario():
+        switch, _ = await fleet()
+        view = View(mock.Mock(addresses=REPLICAS, network=lambda: switch.network("b")), "b")
+        switch.cut("b", "a")
+        await asyncio.gather(*(view.ask(f"a:{port}", DOUBLE, 1) for port in range(100, 150)))
+        await asyncio.sleep(60)
+        assert len(switch.pipes) <= 2 * len(REPLICAS)
+
     simulate(scenario())

@@ -118,6 +118,15 @@ def test_a_round_that_sends_nothing_is_named_until_it_moves_or_is_paused(monkeyp
     assert stuck_at(302, 6) is stuck_at(900, 6, paused) is stuck_at(901, 6) is None
 
 
+def test_so_is_one_shard_that_stands_still_among_others(monkeypatch):
+    tallies, state = Tallies(), PROBING.with_round(shards=3)
+    for now in 0, 301:
+        monkeypatch.setattr(time, "monotonic", lambda now=now: now)
+        tallies.keep(3, {0: Tally(probes=now), 1: Tally(progress=1.0)})
+        stuck = tallies.entered(state).stuck
+    assert stuck == "round 3 has sent no probe for 5 minutes from shard 2"
+
+
 def test_a_start_in_the_future_does_not_hold_up_the_schedule():
     assert PROBING.as_of(100.0).next_start(30) == 130
     assert PROBING.as_of(999.0) == PROBING.as_of(5000.0) == PROBING

@@ -18,6 +18,7 @@ from hopfleet.coordinator import chores, leader, loading, machines, replica, sta
 from hopfleet.coordinator.processes import kill
 from hopfleet.coordinator.state import STATE_KEY
 from hopfleet.net import TlsNetwork, wire
+from hopfleet.planner.survey import Survey
 from hopfleet.shard.dispatcher import Dispatcher
 from hopfleet.shard.keeper import Keeper
 
@@ -158,6 +159,13 @@ def a_delivery_fails():
         deliver(self, vantage, results)
 
     Dispatcher.deliver = failing
+
+
+def planners_always_crash():
+    async def crash(_):
+        raise IndexError
+
+    Survey.run = crash
 
 
 def is_a_later_release():

@@ -71,6 +71,28 @@ def test_results_that_a_shard_failed_to_take_are_not_confirmed_unwritten(site):
     assert_receipts_are_in(site, site.directory / "map")
 
 
+def test_a_round_ends_although_its_planners_always_crash(site):
+    fleet = flawed(site, "a", "planners_always_crash")
+    fleet.round("start", "--wait")
+    assert fleet.client.manifest().missing.targets.keys() == {"abandoned"}
+
+
+def test_a_map_that_stays_heeds_a_new_blocklist_after_an_interrupted_build(site):
+    (trigger := site.directory / "trigger").write_text("hang")
+    first = site.start(*MAP, *SLOW, "--replicas=1", program=(FLAWED, "builders_die_or_hang"))
+    site.eventually(lambda: site.emulator.counters().probes)
+    site.run("round", "cancel", "--state=state")
+    site.eventually((site.directory / "hanging").exists)
+    first.terminate()
+    first.wait()
+    trigger.unlink()
+    (site.directory / "blocked.txt").write_text("::/0")
+    site.start(*MAP, "--replicas=1", "--stay", "--blocklist=blocked.txt")
+    site.eventually((site.directory / "out" / "manifest.json").exists)
+    target = addresses.text(site.network.target(0))
+    assert "blocklist" in site.run("trace", "v000", target, "--state=state", status=2)
+
+
 def test_the_schedule_starts_no_round_after_a_pause(site):
     fleet, config = flawed(site, "a", "loaders_dawdle"), site.directory / "fleet.toml"
     fleet.round("pause")

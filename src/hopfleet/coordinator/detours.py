@@ -50,12 +50,17 @@ async def reaches(client: Client) -> bool:
 
 
 class Route:
-    """Like a `Client`, but it looks for another way after a call has failed."""
+    """Like a `Client`, but it looks for another way after a call has failed.
 
-    def __init__(self, network: Network, address: str, replicas: Sequence[str]) -> None:
+    Routes that are kept should share Clients for the `replicas`, or each would keep connections.
+    """
+
+    def __init__(self, network: Network, address: str, replicas: Sequence[str | Client]) -> None:
         self.address = address
         self._direct = Client(network, address)
-        self._others = [Client(network, each) for each in replicas if each != address]
+        self._own = [Client(network, each) for each in replicas if isinstance(each, str)]
+        shared = [each for each in replicas if isinstance(each, Client)]
+        self._others = [each for each in self._own + shared if each.address != address]
         self._detour: Client | None = None
         self._search: asyncio.Task[None] | None = None
         self._searched_at = -math.inf
@@ -78,7 +83,7 @@ class Route:
     def close(self) -> None:
         if self._search:
             self._search.cancel()
-        for client in self._direct, *self._others:
+        for client in self._direct, *self._own:
             client.close()
 
     def _look(self, every_s: float) -> None:

@@ -386,8 +386,9 @@ class Leader:
             state = state.with_round(tallies=self._view.tallies.of(state.round))
         if state.paused and not state.pause.on:  # an earlier release kept it only in the record
             state = self._paused(True, state)
-        if not record[STATE_KEY] and self._config.only_round and state.phase is Phase.PROBING:
-            try:  # an interrupted round goes on under this run's budgets and blocklist
+        may_probe = state.phase is Phase.PROBING or (state.round and self._config.stay)
+        if not record[STATE_KEY] and self._config.only_round and may_probe:
+            try:  # what the last run left goes on under this run's budgets and blocklist
                 change, _ = await self._revise(state)
                 state = change(state)
             except InputError as error:

@@ -6,7 +6,7 @@ import logging
 import math
 from collections import Counter
 from collections.abc import Callable, Coroutine, Iterable, Iterator
-from contextlib import AsyncExitStack, closing, contextmanager
+from contextlib import AsyncExitStack, closing, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from time import monotonic, time
@@ -25,7 +25,7 @@ from hopfleet.coordinator.reporting import FleetSink
 from hopfleet.coordinator.state import KEEPER, KEEPERS, STANDBY, Duty, Phase, Seat
 from hopfleet.core._heap import use_huge_pages
 from hopfleet.core.bookings import TRACE_TIMEOUT_S, Slots
-from hopfleet.core.errors import HopfleetError, InputError
+from hopfleet.core.errors import HopfleetError, InputError, complaint
 from hopfleet.core.findings import Findings
 from hopfleet.core.job import Job
 from hopfleet.core.probes import Ask, Grant, Result
@@ -41,6 +41,7 @@ from hopfleet.net import (
 )
 from hopfleet.net.ports import reserve
 from hopfleet.relay.trunks import Trunks
+from hopfleet.shard import crashes
 from hopfleet.shard.attendance import GRACE_S
 from hopfleet.shard.barring import needs_new_plan, without_barred
 from hopfleet.shard.identifier import needs_new_identifier
@@ -54,6 +55,7 @@ LEAST_SAVE_S, MOST_SAVE_S, SAVE_SHARE = 0.2, 0.6, 0.001  # of the process's age
 REPORT_TIMEOUT_S = 30.0  # late advice is safe, and asking again would only add to the backlog
 TURNS_PER_TICK = 8  # of the loop, which reads only 32 KiB from a connection in each
 MAX_TRACES = 64  # live ones at once
+LAST_WORDS_S = 60.0  # for a shard that has crashed to save that
 COLLECT_S = STAND_BY_S = 1.0
 BOOKING_LIMITS_MS = (10, 25, 50, 100, 200, 500, 1_000)  # Bookings are counted by their wait
 
@@ -90,6 +92,11 @@ async def run_role(config: Config, replica: str, duty: Duty, vacancy: Vacancy) -
         if not duty.standby:
             await holder.store.set_aside(duty.round)
         raise
+    except Exception as error:
+        if not (duty.standby or complaint(error)):
+            with suppress(HopfleetError, OSError):
+                await asyncio.wait_for(holder.note_crash(error), LAST_WORDS_S)
+        raise
 
 
 class _Role:
@@ -110,6 +117,9 @@ class _Role:
         """Recover the planner, answer calls, and return the loops that drive it."""
         raise NotImplementedError
 
+    async def note_crash(self, error: Exception) -> None:
+        """For its successors."""
+
     async def run(self) -> None:
         # Listening waits until the planner is ready, or hundreds of agents' handshakes would
         # hold up its recovery.
@@ -128,10 +138,12 @@ class _Role:
         self.server.handle(calls.LEAVE, self._leave)
         await self.server.listen(address)
         log.info("ready in epoch %d after %.1f s", self.mandate.tenure.epoch, monotonic() - began)
-        tasks = map(
-            asyncio.create_task, (self.mandate.pulse(), self._revise(), self._collect(), *loops)
-        )
+        self._pulse = asyncio.create_task(self.mandate.pulse())
+        tasks = list(map(asyncio.create_task, (self._revise(), self._collect(), *loops)))
         ended, _ = await asyncio.wait([self._torn, *tasks], return_when=asyncio.FIRST_COMPLETED)
+        self.server.close()
+        for task in tasks:
+            task.cancel()
         ended.pop().result()
 
     @contextmanager
@@ -291,6 +303,13 @@ class _ShardRole(_Role):
             prober, has_round = self.planner.prober, not duty.standby
             loops.append(monitor(prober, job, previous, self._sink, has_round))
         return [*loops]
+
+    async def note_crash(self, error: Exception) -> None:
+        """As a new writer, since the fate of its last batch may be unknown."""
+        index = self.place - 1
+        shard = await self.store.take_over(self.duty.round, index, self.mandate.tenure.epoch)
+        saved, job = list(shard.saved.only(crashes.TABLES)), await self._load_job()
+        await shard.save(crashes.Crashes(job, index, saved).record(error))
 
     def _is_in_office(self) -> bool:
         return monotonic() < self.mandate.tenure.held_until

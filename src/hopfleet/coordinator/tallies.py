@@ -20,7 +20,7 @@ class Tallies:
 
     def __init__(self) -> None:
         self._round = 0
-        self._probes, self._moved_at = (0, 0), 0.0
+        self._moves: dict[int, tuple[tuple[int, int], float]] = {}  # round and probes, and since
         self._tallies: dict[int, Tally] = {}
 
     def note(self, round: int, shards: Iterable[ShardStatus]) -> None:
@@ -52,12 +52,19 @@ class Tallies:
         if state.round is None or state.phase is not Phase.PROBING:
             return state
         tallies = self.of(state.round)
-        probes = state.round.number, sum(tally.probes for tally in tallies.values())
-        if probes != self._probes or state.paused:
-            self._probes, self._moved_at = probes, time.monotonic()
-        stuck = None
-        if time.monotonic() > self._moved_at + STALLED_S:
-            stuck = f"round {state.round.number} has sent no probe for {STALLED_S / 60:g} minutes"
+        number, now, idle = state.round.number, time.monotonic(), {}
+        for shard in range(state.round.shards):
+            tally = tallies.get(shard, Tally())
+            before, since = self._moves.get(shard, (None, now))
+            if before != (number, tally.probes) or state.paused:
+                self._moves[shard] = (number, tally.probes), now
+            elif now > since + STALLED_S:
+                idle[shard] = tally
+        stuck, silence = None, f"has sent no probe for {STALLED_S / 60:g} minutes"
+        if len(idle) == state.round.shards:
+            stuck = f"round {number} {silence}"
+        elif unfinished := [str(shard) for shard, tally in idle.items() if tally.progress < 1]:
+            stuck = f"round {number} {silence} from shard {', '.join(unfinished)}"
         return replace(state.with_round(tallies=tallies), stuck=stuck)
 
 

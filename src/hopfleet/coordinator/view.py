@@ -13,7 +13,7 @@ from hopfleet.coordinator.mirror import Mirror
 from hopfleet.coordinator.state import Duty, Seat, State, read_seats, read_state, shard_role
 from hopfleet.coordinator.tallies import Tallies
 from hopfleet.core.directory import Directory
-from hopfleet.net import Method, RpcError, Unavailable
+from hopfleet.net import Client, Method, RpcError, Unavailable
 from hopfleet.net.wire import Reply, Request
 
 REFRESH_S = 0.1
@@ -34,6 +34,7 @@ class View:
         self.seats: dict[str, Seat] = {}
         self.tallies = Tallies()
         self._read_at = -math.inf
+        self._replicas = [Client(self.network, each) for each in config.addresses]
         self._clients: dict[str, Route] = {}
 
     async def follow(self) -> NoReturn:
@@ -83,7 +84,7 @@ class View:
         if address not in self._clients:
             if len(self._clients) >= MAX_CLIENTS:
                 self._clients.pop(next(iter(self._clients))).close()
-            self._clients[address] = Route(self.network, address, self.config.addresses)
+            self._clients[address] = Route(self.network, address, self._replicas)
         return self._clients[address]
 
     async def ask(

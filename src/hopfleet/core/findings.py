@@ -43,6 +43,7 @@ class Ending(IntEnum):
     BLOCKED = 7
     NO_VANTAGE = 8
     INCONCLUSIVE = 9
+    ABANDONED = 10
 
 
 class LimitKind(IntEnum):
@@ -206,6 +207,10 @@ SCHEMAS: dict[str, pa.Schema] = {
     ),
     # Further flows of one shard's that have crossed a link, for the others' searches to count.
     "crossed": _schema(shard=_U16, near=ADDRESS, far=ADDRESS, gap=_U8, flows=_U32),
+    # A planner has crashed, perhaps over `prefix`. `reached` is how far the shard had come.
+    "crashes": _schema(prefix=_U32, reached=_U32),
+    # Work on a prefix was given up. An end that it has `stands` if that has had all its checks.
+    "abandoned": _schema(prefix=_U32, stands=pa.bool_()),
     # Budget identities, as shard 0 learns them, for the next keeper. The last row stands.
     "identities": _schema(address=ADDRESS, identity=ADDRESS),
     # The same for their hosts, for the next round. An identity without one has itself.

@@ -28,6 +28,7 @@ from hopfleet.maps.building.links import judge
 from hopfleet.maps.building.merges import find_merges
 from hopfleet.maps.building.omissions import (
     find_missing,
+    withdraw_abandoned,
     withdraw_lifted_blocks,
     withdraw_unheard_ends,
     withdraw_unsettled_ends,
@@ -102,6 +103,7 @@ def build(
         bare = replace(bare, refusals=own.refusals())
         bare = withdraw_replies_past_targets(bare, own.past_targets())
         bare, shortfalls = withdraw_short_ends(spines.with_turn_offs(bare))
+        withdraw_abandoned(bare.prefixes, found["abandoned"])
         if cancelled:
             withdraw_lifted_blocks(bare.prefixes, job)
             withdraw_unsettled_ends(bare.prefixes, found["settled"])

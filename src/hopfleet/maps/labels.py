@@ -41,5 +41,5 @@ def is_traced(ending: Array) -> Array:
 
 def tracing_vantage(prefixes: Prefixes) -> Array:
     """The vantage of each prefix's last hop. An `ends` row names one even if none probed."""
-    untraced = np.isin(prefixes.ending, (Ending.BLOCKED, Ending.NO_VANTAGE, Ending.INCONCLUSIVE))
-    return np.where(untraced, NONE, prefixes.vantage)
+    untraced = Ending.BLOCKED, Ending.NO_VANTAGE, Ending.INCONCLUSIVE, Ending.ABANDONED
+    return np.where(np.isin(prefixes.ending, untraced), NONE, prefixes.vantage)

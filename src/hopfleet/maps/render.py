@@ -19,6 +19,7 @@ _ENDINGS = {
     "blocked": "it is on the blocklist",
     "no_vantage": "no agent was alive",
     "inconclusive": "its answers disagreed, or its agents were lost",
+    "abandoned": "the planner kept failing on it, or used up its probes",
     "cancelled": "the round was cancelled before its turn",
     "no_result": "the round ended before its turn",
 }

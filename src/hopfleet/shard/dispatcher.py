@@ -70,7 +70,8 @@ class Dispatcher:
         self._copies, self._discovery = Copies(self, self._outlook), Discovery(self._outlook)
         self._witness = Witness(self.booker, self.gauges, self._outlook, self._discovery, now)
         self.attendance = Attendance(lessor, len(job.vantages), now)
-        self._meanings, self._bounds = Meanings(self), Bounds(len(job.vantages), len(job.targets))
+        self._meanings = Meanings(self)
+        self._bounds = Bounds(self, len(job.vantages), len(job.targets))
         self._held: defaultdict[int, list[Request]] = defaultdict(list)
         self._sleepers: list[tuple[float, int, Future[None]]] = []
 

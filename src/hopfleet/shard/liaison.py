@@ -28,6 +28,7 @@ class Liaison:
         self._is_known = False  # to this keeper
         self._outbox: deque[News] = deque()
         self._posted: deque[News] = deque(maxlen=REPEATED_ITEMS)
+        self._offer: Sequence[Row] = ()  # the last, which another shard may await however old it is
         self._sighted = 0  # interfaces that the keeper has been told of
         self._last: Report | None = None
 
@@ -35,6 +36,7 @@ class Liaison:
         offset_s = self._prober.booker.offset_s
         on_calendar = None if offset_s is None or noted_at is None else noted_at - offset_s
         self._outbox += write_news(saved, on_calendar)
+        self._offer = saved.get("backlogs", ())[-1:] or self._offer
 
     def report(self, traced: bool) -> Report:
         gauges, news = self._prober.gauges, list(islice(self._outbox, MOST_NEWS_ITEMS))
@@ -56,6 +58,7 @@ class Liaison:
             self._keeper, self._cursors = advice.keeper, Cursors()
             self._is_known, self._sighted = False, 0
             self._outbox.extendleft(reversed(self._posted))
+            self._outbox += write_news({"backlogs": self._offer})
             self._posted.clear()
             return
         assert self._last

@@ -22,6 +22,8 @@ from hopfleet.core.tasks import Future
 from hopfleet.planner.probing import Flow, Plan, Prober, Row
 from hopfleet.planner.survey import SHARED, Survey
 from hopfleet.shard.aliasing import Aliasing
+from hopfleet.shard.barring import without_barred
+from hopfleet.shard.crashes import Crashes
 from hopfleet.shard.dispatcher import Dispatcher
 from hopfleet.shard.last_hops import TightLastHops
 from hopfleet.shard.lessor import Lessor
@@ -76,7 +78,10 @@ class Shard:
         unix_time: float | None = None,
     ) -> None:
         batches = list(map(without_inherited_verdicts, saved))
-        tables = _of_this_release(batches)
+        self._crashes = crashes = Crashes(*_part(job, index), batches)
+        if (narrowed := crashes.narrowed(job)) is not job:
+            job, batches = narrowed, without_barred(batches, narrowed)
+        tables = _of_this_release([] if crashes.is_hopeless else batches)
         self._ahead_s = max(unix_time or now, pc.max(tables["hops"]["time"]).as_py() or 0) - now
         now += self._ahead_s
         self._job, self._index = job, index
@@ -99,14 +104,18 @@ class Shard:
         prober.attendance.expect(tables["hops"]["vantage"].unique().to_pylist())
         prober.attendance.excuse(job.departed)
         random = Random(f"{job.settings.seed} {round} {index} {epoch}")
-        self.plan = make_plan(prober, *_part(job, index), random, tables, previous)
+        crashes.give_up(prober)
+        self.plan: Plan = crashes.last_plan()
+        if not crashes.is_hopeless:
+            self.plan = make_plan(prober, *_part(job, index), random, tables, previous)
         for name in SHARED:  # the keeper passes on only the other shards'
             self.plan.follow(name, to_rows(tables[name]))
         self._liaison = Liaison(prober, self.plan, index)
+        self._liaison.announce({"backlogs": to_rows(tables["backlogs"][-1:])})
         for batch in batches[-REPEATED_BATCHES:]:
             self._liaison.announce({n: to_rows(t) for n, t in batch.items() if n in TABLES})
         # Between rounds there are no targets, and nothing that it found would be saved.
-        resolves = index == job.settings.shards - 1 and len(job.targets)
+        resolves = index == job.settings.shards - 1 and len(job.targets) and not crashes.is_hopeless
         aliases = to_rows(tables["aliases"])
         self._aliasing = Aliasing(prober, job, random, aliases) if resolves else None
         self._tracing = prober.tasks.spawn(self._run())
@@ -230,7 +239,7 @@ class Shard:
 
     def revise(self, job: Job) -> None:
         """Apply a changed blocklist to the running round."""
-        self._job = job
+        self._job = job = self._crashes.narrowed(job)
         self.prober.revise(job)
         self.prober.attendance.excuse(job.departed)
 

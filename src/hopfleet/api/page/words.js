@@ -10,6 +10,7 @@ export const ENDINGS = {
   hop_limit: "the path was still going on at the last hop limit tried",
   blocked: "it is on the blocklist",
   no_vantage: "no agent was alive",
+  abandoned: "the planner kept failing on it, or used up its probes",
   inconclusive: "its answers disagreed, or its agents were lost",
   cancelled: "the round was cancelled before its turn",
   no_result: "the round ended before its turn",

@@ -39,6 +39,13 @@ def withdraw_lifted_blocks(prefixes: ix.Prefixes, job: Job) -> None:
     prefixes.ending[freed], prefixes.vantage[freed] = ix.NO_ENDING, NONE
 
 
+def withdraw_abandoned(prefixes: ix.Prefixes, abandoned: pa.Table) -> None:
+    """To the planner, these seemed to be blocked, or to have lost their agents."""
+    prefix, stands = (column.to_numpy() for column in abandoned.columns)
+    prefix = prefix[~(stands & is_traced(prefixes.ending[prefix]))]
+    prefixes.ending[prefix], prefixes.last_hop[prefix] = Ending.ABANDONED, NONE
+
+
 def withdraw_unsettled_ends(prefixes: ix.Prefixes, settled: pa.Table) -> None:
     """For a cancelled round: until its block is done, a silence, a refusal or a loop may be a
     stop's or an outage's. It keeps the last router that has answered so far."""
