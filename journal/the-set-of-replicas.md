@@ -28,7 +28,7 @@ Hosts may change, so they are not stored. But a newcomer is refused while its na
 A first version answered other calls with "unknown method" while it waited, and an operator's first command failed on that. It now says to try again.
 
 ## What is left
-A lone founder while all others are down becomes a fleet of one. Nothing that it can read says otherwise. Both sides log the difference once they meet.
+A lone founder while all others are down becomes a fleet of one. Nothing that it can read says otherwise. It [stops](bugs/lone-replica-founded-a-second-fleet.md) once they return.
 
 ## Tests and cost
 `tests/coordinator/test_roster.py` has six wrong lists on kept, empty and damaged disks. `tests/fleet/test_replica_set.py` has real etcd, and growth by a restore.

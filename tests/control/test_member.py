@@ -235,8 +235,10 @@ def test_newcomers_join_while_one_is_down_which_then_returns_with_the_short_list
             cluster.start()
             await cluster.settle()
             await cluster.kill("c")
-            for cluster.members, names in (five, "d"), (five, "e"), (three, "c"):
-                cluster.start(*names)
+            for listed, name in (five, "d"), (five, "e"), (three, "c"):
+                cluster.members = listed
+                cluster.start(name)
+                cluster.members = five
                 await cluster.settle()
 
     asyncio.run(run())

@@ -14,6 +14,7 @@ from hopfleet.core.errors import InputError
 from hopfleet.net import Server
 from hopfleet.store.disk import Disk, mark_restored
 from hopfleet.store.marks import Marks
+from tests.support.known import known_issue
 from tests.support.network import Switch
 from tests.support.simulated_loop import simulate
 
@@ -143,3 +144,14 @@ def test_a_replica_that_a_restore_has_removed_does_not_run(start, tmp_path, befo
     name_stores(after, 2)
     assert start(late=before[-1], **lists) == [*fleet, REFUSED]
     assert start(cut_off=before[-1], **lists) == [*fleet, STOPS]
+
+
+def test_one_that_founded_a_fleet_alone_stops_when_the_others_return(start, founded, tmp_path):
+    shutil.rmtree(tmp_path / "a")
+    assert start(late="bc", a="a", b="abc", c="abc") == [STOPS, RUNS, RUNS]
+
+
+@known_issue("A lone replica on an empty disk founds a fleet")
+def test_nor_does_it_run_while_they_are_down(start, founded, tmp_path):
+    shutil.rmtree(tmp_path / "a")
+    assert start(a="a") != [RUNS]

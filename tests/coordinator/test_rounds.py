@@ -12,7 +12,7 @@ from hopfleet.coordinator import render
 from hopfleet.coordinator.config import read_config
 from hopfleet.coordinator.forecast import PROBES_PER_TARGET, forecast
 from hopfleet.coordinator.loading import revised
-from hopfleet.coordinator.state import STATE_KEY, Phase, Round, State, read_state
+from hopfleet.coordinator.state import STATE_KEY, Phase, Round, State, Tally, read_state
 from hopfleet.coordinator.status import round_status
 from hopfleet.coordinator.tallies import Tallies
 from hopfleet.coordinator.view import View

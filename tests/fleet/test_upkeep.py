@@ -175,6 +175,7 @@ def test_a_growth_waits_for_a_dead_replica_and_a_mended_file_and_outlasts_a_deat
 
 def test_a_restore_renames_a_replica_on_its_own_machine(site):
     fleet = Deployment(site, "a", "embedded", every_hours=0)
+    fleet.until_up()
     site.run("access", "grant", "noc", CONFIG)
     site.run("backup", CONFIG, "--out=backup")
     site.run("access", "revoke", "noc", CONFIG)
@@ -185,6 +186,37 @@ def test_a_restore_renames_a_replica_on_its_own_machine(site):
     site.run("restore", "backup", CONFIG, "--name=x")
     fleet.start("x")
     assert "revoked" in site.run("access", "list", CONFIG)
+
+
+def test_a_restore_brings_back_no_revoked_token_and_no_maps_number(site):
+    fleet, root = Deployment(site, "a", "embedded", every_hours=0), site.directory
+    (root / "blocklist.txt").write_text("::/0")
+    fleet.until_up()
+    fleet.round("reload")
+    for name in "gone", "renewed", "stays":
+        site.run("access", "grant", name, CONFIG)
+    site.run("backup", CONFIG, "--out=backup")
+    for words in "revoke renewed", "grant renewed", "revoke --agent=v001", "revoke gone":
+        site.run("access", *words.split(), CONFIG)
+    site.eventually(lambda: any(b"gone" in each.read_bytes() for each in root.rglob("v000.mem")))
+    fleet.stop()
+    for each in "a", "a.api", "a.control":
+        shutil.rmtree(root / "data" / each)
+    assert "gone, renewed, stays" in site.run("restore", "backup", CONFIG, "--name=a")
+    fleet.start()
+
+    def revoked():
+        rows = json.loads(site.run("access", "list", "--json", CONFIG))
+        return {each["name"] for each in rows if each["access"] == "revoked"}
+
+    assert site.eventually(lambda: revoked() == {"gone", "renewed", "v001"})
+    fleet.round("start", "--wait")
+    for agent in fleet.agents:
+        agent.kill()
+    fleet.stop()
+    site.run("restore", "backup", CONFIG, "--name=a")
+    fleet.start()
+    assert "Round 2 has started" in fleet.round("start")
 
 
 def test_a_backup_that_is_damaged_anywhere_replaces_nothing(site):

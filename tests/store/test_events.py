@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import time
 from contextlib import suppress
 from pathlib import Path
 from types import SimpleNamespace
@@ -12,6 +13,7 @@ from hopfleet.coordinator import events
 from hopfleet.events import log
 from hopfleet.store import Fenced, files
 from hopfleet.store.chain import kept_chain
+from tests.store.test_backups import back_up, restore
 from tests.support.events import change
 from tests.support.store import flip_bit, stalls
 
@@ -111,3 +113,34 @@ async def test_ids_still_rise_after_damage_on_every_replica(cluster, damage):
     await (await cluster.start()).settle()
     assert await (leader := Leader(cluster, 2)).takes(change("new"))
     assert leader.saved.events[-1].id > 9
+
+
+async def test_one_damaged_record_costs_only_its_own_events(cluster):
+    await (await cluster.start()).settle()
+    first = Leader(cluster, 1)
+    for n in range(9):
+        assert await first.takes(change(n))
+    cluster.crash()
+    for path in cluster.root.glob("r*/segments/events.*"):
+        flip_bit(path, 700)
+    await (await cluster.start()).settle()
+    assert len((await Leader(cluster, 2).ready()).saved.events) == 8
+
+
+@pytest.mark.parametrize("before", [0, 1])
+async def test_no_id_is_used_again_however_often_a_backup_is_restored(cluster, before):
+    await (await cluster.start()).settle()
+    leader = Leader(cluster, 1)
+    assert await leader.takes(*map(change, range(before)))
+    backup = await back_up(cluster)
+    assert await leader.takes(change("lost"))
+    for epoch in 2, 4:
+        used = leader.saved.latest
+        cluster.crash()
+        time.sleep(3 / events.IDS_PER_S)
+        await restore(cluster, backup)
+        for each in epoch, epoch + 1:
+            leader = Leader(cluster, each)
+            assert await leader.takes(change(each))
+        *kept, first, second = (each.id for each in leader.saved.events)
+        assert kept == [1] * before and used < first == second - 1

@@ -7,8 +7,9 @@ import time
 
 import pytest
 
-from hopfleet.store import Fenced, KeptMaps, Lost, files
+from hopfleet.store import Fenced, KeptMaps, Lost, disk, files
 from hopfleet.store.shelf import Shelf
+from tests.support.known import known_issue
 from tests.support.maps import Sketch
 from tests.support.store import Cluster, batch, flip_bit, map_text, numbers, stalls
 
@@ -23,6 +24,27 @@ async def test_a_backup_of_a_stopped_replica_is_not_taken_for_a_clean_stop(clust
     cluster.stop()
     cluster.switch.heal()
     cluster.restore(1, backup)
+    await cluster.start(1, 2)
+    assert await stalls(cluster.client().read(1))
+    await cluster.start(0)
+    assert numbers(await cluster.client().read(1)) == [7]
+
+
+@pytest.mark.parametrize(
+    "has_witness",
+    [True, pytest.param(False, marks=known_issue("A disk snapshot can pass for a clean stop"))],
+)
+async def test_nor_is_a_snapshot_of_its_whole_disk(cluster, monkeypatch, has_witness):
+    monkeypatch.setattr(disk, "_home", lambda _: (1, 1))
+    await (await cluster.start()).settle()
+    cluster.stop(*[1] if has_witness else [])
+    snapshot = cluster.back_up(1)
+    await (await cluster.start(*[1] if has_witness else [0, 1])).settle()
+    cluster.switch.isolate("r2")
+    await (await cluster.client().take_over(1, 0, epoch=1)).save(batch(7))
+    cluster.stop()
+    cluster.switch.heal()
+    cluster.restore(1, snapshot)
     await cluster.start(1, 2)
     assert await stalls(cluster.client().read(1))
     await cluster.start(0)

@@ -7,7 +7,7 @@ edition of the list that names the one it has. A fleet that has gone back in tim
 import asyncio
 import logging
 import zlib
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import NoReturn
@@ -19,7 +19,7 @@ from hopfleet.core.blocklist import Blocklist
 from hopfleet.core.history import MAX_KEPT, History, Kept, Memory
 from hopfleet.core.job import Prefix
 from hopfleet.net import Client, RpcError, Unavailable
-from hopfleet.relay.calls import BLOCKS, Blocks, Enquiry
+from hopfleet.relay.calls import BLOCKS, REVOCATIONS, Blocks, Enquiry
 
 RETRY_S = 0.5
 REPORT_S = 5.0  # between reports of blocks that the fleet lacks
@@ -31,6 +31,7 @@ log = logging.getLogger(__name__)
 class _Stored(msgspec.Struct, frozen=True):
     memory: Memory = Memory()
     blocks: dict[int, Sequence[Prefix]] = {}  # by the edition that last had them
+    revocations: bytes = b""  # for a fleet that has forgotten them
 
 
 class Guard:
@@ -40,6 +41,7 @@ class Guard:
         self._path, stored = path, _read(path) if path else _Stored()
         self.memory, self._blocks = stored.memory, stored.blocks
         self.blocked = _union(stored.blocks)
+        self._revocations, self._has_other_revocations = stored.revocations, asyncio.Event()
         self._edition: int | None = None  # the fleet's
         self._heard: History | None = None
         self._checked: History | None = None  # under which `_edition` was the fleet's
@@ -53,25 +55,31 @@ class Guard:
         if not self.knows(history):
             self._has_news.set()
 
+    def hear_of_revocations(self, checksum: int | None) -> None:
+        if checksum not in (None, zlib.crc32(self._revocations)):
+            self._has_other_revocations.set()
+
     def knows(self, history: History | None) -> bool:
         """Whether it has that fleet's blocklist. If not, a block may have been lifted."""
         return history == self._checked
 
     async def run(self, relays: Callable[[], Sequence[Client]]) -> None:
-        await asyncio.gather(self._follow(relays), self._keep_saving())
+        await asyncio.gather(self._follow(relays), self._compare(relays), self._keep_saving())
+
+    async def _compare(self, relays: Callable[[], Sequence[Client]]) -> NoReturn:
+        while True:
+            await self._has_other_revocations.wait()
+            await _with_any(relays(), self._exchange, self._has_other_revocations)
+
+    async def _exchange(self, relay: Client) -> None:
+        self._revocations = await relay.call(REVOCATIONS, self._revocations, FETCH_S)
+        self._has_changed.set()
 
     async def _follow(self, relays: Callable[[], Sequence[Client]]) -> NoReturn:
         while True:
             with suppress(TimeoutError):
                 await asyncio.wait_for(self._has_news.wait(), REPORT_S if self._kept() else None)
-            self._has_news.clear()
-            for relay in relays():
-                with suppress(RpcError):
-                    await self._ask(relay)
-                    break
-            else:
-                await asyncio.sleep(RETRY_S)
-                self._has_news.set()
+            await _with_any(relays(), self._ask, self._has_news)
 
     async def _ask(self, relay: Client) -> None:
         if (history := self._heard) is None:
@@ -98,10 +106,23 @@ class Guard:
         while self._path:
             await self._has_changed.wait()
             self._has_changed.clear()
+            stored = _Stored(self.memory, self._blocks, self._revocations)
             try:
-                await asyncio.to_thread(_write, self._path, _Stored(self.memory, self._blocks))
+                await asyncio.to_thread(_write, self._path, stored)
             except OSError as error:
                 log.warning("the blocklist will not outlast this process: %s", error)
+
+
+async def _with_any(
+    relays: Sequence[Client], ask: Callable[[Client], Awaitable[None]], is_due: asyncio.Event
+) -> None:
+    """It stays due unless one of them answers."""
+    is_due.clear()
+    for relay in relays:
+        with suppress(RpcError):
+            return await ask(relay)
+    await asyncio.sleep(RETRY_S)
+    is_due.set()
 
 
 async def _fetch(relay: Client, enquiry: Enquiry) -> Blocks | None:

@@ -101,6 +101,7 @@ class Line:
             self._reach = delivery.reach
             if history := self._reach.directory.history:
                 self._guard.hear(history)
+            self._guard.hear_of_revocations(self._reach.directory.revocations)
             self._changed()
         if not (self._reach.directory.history or History()).covers(self._guard.memory):
             self._has_word.set()

@@ -60,10 +60,12 @@ def restore(
         return print(f"{directory} is sound, and has {_summary(contents)}.")
     if not (name and config):
         raise InputError("give --config and --name, or --check")
-    contents, aside = upkeep.restore(directory, read_config(config), name)
+    contents, aside = upkeep.restore(directory, fleet := read_config(config), name)
     print(f"Replica {name} now has {_summary(contents)}.")
     if aside:
         print(f"Its earlier data is in {aside}, until you delete that.")
+    if tokens := ", ".join(upkeep.valid_tokens(fleet, name)):
+        print(f"These tokens are valid, unless an agent remembers their revocation: {tokens}.")
 
 
 @app.command()

@@ -15,13 +15,14 @@ from hopfleet.coordinator.state import read_state
 from hopfleet.coordinator.view import View
 from hopfleet.core.errors import HopfleetError
 from hopfleet.core.events import Event, Monitoring, Reading
-from hopfleet.events.log import MAX_PAGE, EventLog, LogEntry, Page, Query, encoded
+from hopfleet.events.log import EventLog, LogEntry, Page, Query, encoded
 from hopfleet.events.render import headline
 from hopfleet.net import Peer, Server, Unavailable
 from hopfleet.store.chain import Chain
 from hopfleet.store.transfer import together
 
 LINK_ENTRIES = 5000  # records and events, after which a snapshot takes their place
+IDS_PER_S = 100  # of Unix time. Nothing else is sure to be past the ids of events that are lost
 READING_S = 300.0  # after which a pair's last trace says nothing about the present
 SILENT_S = 30.0  # outlasts a monitor's restart
 LEAST_RETRY_S, MOST_RETRY_S = 0.25, 15.0
@@ -89,8 +90,11 @@ class EventWriter:
         found = await chain.take_over()
         saved = await asyncio.to_thread(EventLog.replayed, found) if found else self.saved
         if chain.is_broken:
-            log.error("the last events are damaged on every replica; the ids skip past them")
-            saved.latest = chain.link * (LINK_ENTRIES + MAX_PAGE)
+            log.error("some events are damaged on every replica; the ids skip past them")
+        generation = await chain.restored_as()
+        if chain.is_broken or (generation and generation.isdisjoint(saved.generation)):
+            saved.latest = max(saved.latest, int(IDS_PER_S * time.time()))
+            saved.generation = generation
         if self._config.webhook and saved.delivered is None:
             saved.delivered = saved.latest
         await chain.begin(await asyncio.to_thread(encoded, saved))

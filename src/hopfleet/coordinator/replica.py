@@ -27,6 +27,7 @@ from hopfleet.coordinator.growth import Growth
 from hopfleet.coordinator.leader import Leader
 from hopfleet.coordinator.processes import ForkServer, Process
 from hopfleet.coordinator.proxy import mount_proxy
+from hopfleet.coordinator.revocations import Revocations
 from hopfleet.coordinator.roles import start_role
 from hopfleet.coordinator.roster import Roster
 from hopfleet.coordinator.state import LEADER, STATE_KEY, Duty, Seat, succession
@@ -39,7 +40,7 @@ from hopfleet.core.job import Copy
 from hopfleet.core.orders import Command, Obeyed, Order
 from hopfleet.core.release import RELEASE
 from hopfleet.core.status import Forecast
-from hopfleet.net import Peer, Refused, Server, Unavailable
+from hopfleet.net import Peer, Refused, Server, Unavailable, coordinator_file
 from hopfleet.relay.calls import MEMORIES
 from hopfleet.relay.relay import Relay
 from hopfleet.store import Fenced, StoreServer
@@ -98,6 +99,8 @@ class _Replica:
         self._looker = ThreadPoolExecutor(1)  # a disk that hangs takes up the shared threads
         self._roster = Roster(config, name, self._view.network, Basis.ADMITTED)
         self._growth = Growth(config, self._roster)
+        key = coordinator_file(config.credentials).read_bytes()
+        self._revocations = Revocations(self._view.store, key)
         self._dismissal: str | None = None
 
     async def run(self, tell: Callable[[Note], None]) -> None:
@@ -109,6 +112,7 @@ class _Replica:
         relay = Relay(self._name, view.network, self._directory)
         relay.mount(server)
         self._crew.mount(server)
+        self._revocations.mount(server)
         mount_proxy(server, view.control, lambda: view.mirror.fresh)
         server.handle(MEMORIES, lambda *_: relay.memories() | self._crew.memories())
         Blocklists(view, partial(self._aside, "blocklist", read_blocks)).mount(server)
@@ -135,6 +139,7 @@ class _Replica:
                         view.follow(),
                         relay.run(),
                         bar_revoked(server, view.store),
+                        self._revocations.run(),
                         self._keep_roster(),
                         self._fitness.run(),
                         self._watch_own_member(),
@@ -175,7 +180,9 @@ class _Replica:
         if self._fitness.is_too_far:
             return None
         found, crew = self._view.directory(), self._crew
-        return msgspec.structs.replace(found, relays=crew.relays(), hosts=crew.hosts())
+        return msgspec.structs.replace(
+            found, relays=crew.relays(), hosts=crew.hosts(), revocations=self._revocations.checksum
+        )
 
     async def _health(self) -> calls.Health:
         directory = self._config.store_dir(self._name)

@@ -77,10 +77,23 @@ class Roster:
             self.own = own = replace(self.own, generation=generation() or self.own.generation)
             if reason := dismissal(self._config, own, self._answers.values()):
                 return reason
+            if len(own.replicas) == 1 and (claimant := self._claimant()):
+                refusal = stored_set.refusal(self._config, claimant.replicas, claimant.name)
+                return f"{refusal}. To rejoin them, also empty {self._config.data}"
             if own.homes != stored:
                 stored = own.homes
                 await asyncio.to_thread(stored_set.store_homes, self._config, own.name, stored)
             await asyncio.sleep(EAGER_S)
+
+    def _claimant(self) -> Greeting | None:
+        """One of a majority that counts on this one, which started alone while they were down."""
+        own = self.own
+        others = [each for each in self.heard.values() if own.name in each.replicas]
+        others = [o for o in others if o.basis is Basis.ADMITTED and not own.is_backed_by(o)]
+        is_chosen = own.generation.backups  # by a restore
+        return next(
+            (o for o in others if 2 * len(others) > len(o.replicas) and not is_chosen), None
+        )
 
     async def _answer(self, greeting: Greeting, _: Peer) -> Greeting:
         self._hear(greeting)

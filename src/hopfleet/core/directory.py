@@ -13,6 +13,7 @@ class Directory(msgspec.Struct, frozen=True):
     history: History | None = None  # None if it is not known, or the fleet keeps none
     relays: tuple[str, ...] = ()  # workers that agents may use beside the replicas
     hosts: dict[int, str] = {}  # by shard: its worker's relay, for agents with no shorter way
+    revocations: int | None = None  # the checksum of those that agents should keep
 
     def address(self, round: int, shard: int) -> str | None:
         return self.shards[shard] if round == self.round and shard < len(self.shards) else None

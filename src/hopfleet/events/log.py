@@ -42,13 +42,14 @@ class EventLog(msgspec.Struct):
     totals: dict[Kind, int] = {}
     delivered: int | None = None  # the last id that the webhook has taken, once there is one
     dropped: int = 0  # events that left its queue untaken
+    generation: frozenset[int] = frozenset()  # of the fleet, as of the last restore that it knows
 
     @classmethod
     def replayed(cls, saved: Sequence[bytes]) -> "EventLog":
         """From a snapshot and the records after it."""
         if not saved:
             return cls()
-        log = msgspec.msgpack.decode(zlib.decompress(saved[0]), type=cls)
+        log = msgspec.msgpack.decode(zlib.decompress(saved[0]), type=cls) if saved[0] else cls()
         for record in saved[1:]:
             log.apply(msgspec.msgpack.decode(zlib.decompress(record), type=LogEntry))
         return log

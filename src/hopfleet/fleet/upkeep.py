@@ -25,7 +25,6 @@ from hopfleet.fleet.supervisor import exclusive
 from hopfleet.net import Client, Network, Refused, TlsNetwork, Unavailable, operator_file
 from hopfleet.store.backups import CONTENTS, Contents, checked, copy_store, write_contents
 from hopfleet.store.disk import Disk, mark_restored, read_marks
-from hopfleet.store.marks import Marks
 
 _INSIDE = Path("replica", STORE)  # as in `data`, so that --state reads a backup's maps
 
@@ -63,8 +62,7 @@ def restore(backup: Path, config: Config, name: str) -> tuple[Contents, Path | N
         contents = checked(store := shutil.copytree(backup / _INSIDE, Path(at) / _INSIDE))
         (store / CONTENTS).unlink()
         mark_restored(store)
-        # What has been revoked since the backup stays revoked.
-        since = (Marks(access=read_marks(config.store_dir(each)).access) for each in outdated)
+        since = (read_marks(config.store_dir(each)).legacy for each in outdated)
         asyncio.run(Disk(store).remember(reduce(or_, since)))
         os.sync()
         folders = (owner + end for owner in outdated for end in (CONTROL_SUFFIX, API_SUFFIX, ""))
@@ -77,6 +75,11 @@ def restore(backup: Path, config: Config, name: str) -> tuple[Contents, Path | N
         store.parent.rename(home)
     durable.sync(config.data)
     return contents, aside
+
+
+def valid_tokens(config: Config, name: str) -> list[str]:
+    entries = read_marks(config.store_dir(name)).access.values()
+    return sorted(each.name for each in entries if each.kind == "token" and not each.revoked)
 
 
 def grow(config: Config, say: Callable[[str], None]) -> None:

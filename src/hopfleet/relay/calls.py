@@ -87,6 +87,8 @@ BLOCKS: Method[Enquiry, Blocks | None] = Method(
     callers={Role.AGENT, Role.COORDINATOR},
 )
 KEPT = Method("kept", History, set[Kept])
+# An agent hands in the revocations that it keeps, unread, and gets those that it should keep.
+REVOCATIONS = Method("revocations", bytes, bytes, callers={Role.AGENT})
 
 # A line and a trunk for a relay, which opens nothing that it carries.
 SEALED_LINE = Method(LINE.name, list[Parcel[Raw]], Delivery[Raw], callers=LINE.callers)

@@ -32,6 +32,11 @@ class Chain:
         """0 until a snapshot has been saved."""
         return merged((await self._replicas.merge(Marks())).values()).first_events
 
+    async def restored_as(self) -> frozenset[int]:
+        """The names of the fleet's generation, if a restore has begun that."""
+        marks = merged((await self._replicas.merge(Marks())).values())
+        return marks.names if marks.is_other_than(marks.former) else frozenset()
+
     async def take_over(self) -> list[bytes]:
         """Move to a new link, which `begin` must follow. Return the last snapshot and the records
         since, unless those are this writer's own."""
@@ -45,7 +50,9 @@ class Chain:
             except Sealed:  # pruned just now, so a later link has it all
                 continue
             except Lost:
-                self.is_broken = True
+                sound, self.is_broken = await self._logs.remains(Log(EVENTS, self.link)), True
+                if sound:  # an empty snapshot stands for one that is lost
+                    saved = [sound.pop(1, b""), *(sound[n] for n in sorted(sound))]
             else:
                 if not found.records and self.link > first:
                     return saved

@@ -52,6 +52,7 @@ class Highest(NamedTuple):
     unbuilt: int = 0
     pause: Pause = Pause()
     editions: tuple[int, ...] = ()
+    used: int = 0
 
 
 class ShardLog:
@@ -266,6 +267,7 @@ class Store:
             unbuilt=marks.unbuilt,
             pause=marks.pause,
             editions=marks.editions,
+            used=marks.used,
         )
 
     async def incarnations(self) -> dict[int, int]:

@@ -187,6 +187,16 @@ class Logs:
             marks, lambda log: log.number == round and wanted(log), check, had
         )
 
+    async def remains(self, log: Log) -> dict[int, bytes]:
+        """By sequence, the sound records of a log that one writer has written."""
+        found: dict[int, bytes] = {}
+        for client, holdings in (await self._replicas.merge(Marks())).items():
+            for segment in (each for each in holdings.segments if each.log == log):
+                held = holdings.segments[segment].beyond(protocol.Held(1))
+                async for payloads in transfer.fetch(client, segment, held):
+                    found.update(payloads)
+        return found
+
     async def _snapshot(
         self,
         marks: Marks,

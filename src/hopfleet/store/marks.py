@@ -90,6 +90,7 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     published: int = 0  # the highest round that has its map
     cancelled: int = 0  # the highest round that the operator sealed
     unbuilt: int = 0  # the highest round that no replica could make a map of; pruning spares it
+    used: int = 0  # the highest version that a restore has taken away
     pause: Pause = Pause()
     editions: tuple[int, ...] = ()  # of the inputs
     epoch: int = 0  # the highest of any writer
@@ -119,6 +120,7 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
             published=max(self.published, other.published),
             cancelled=max(self.cancelled, other.cancelled),
             unbuilt=max(self.unbuilt, other.unbuilt),
+            used=max(self.used, other.used),
             pause=max(self.pause, other.pause),
             editions=last_editions(self.editions + other.editions),
             epoch=max(self.epoch, other.epoch),
@@ -163,6 +165,11 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
             former=self.names,
             backups=frozenset({checksum}),
         )
+
+    @property
+    def legacy(self) -> "Marks":
+        """What a restore keeps of the data that it replaces."""
+        return Marks(access=self.access, used=max([self.used, *self.maps]))
 
     def is_other_than(self, names: frozenset[int]) -> bool:
         """Whether those are known to be another generation's."""

@@ -173,6 +173,13 @@ class StoreServer:
             self.count_with(self._addresses + theirs.replicas[len(self._addresses) :])
         return theirs
 
+    async def _hear(self, disk: Disk, marks: Marks) -> None:
+        """If this replica has run since its disk's clean stop, the disk is an old snapshot."""
+        disk.check(marks)
+        if marks.incarnations.get(self._index, 0) > disk.marks.incarnations.get(self._index, 0):
+            disk.stopped_cleanly = False
+        await disk.remember(marks)
+
     async def _merge(self, disk: Disk, marks: Marks) -> Holdings:
         disk.check(marks)
         if marks.sender >= len(self._addresses):
@@ -183,7 +190,7 @@ class StoreServer:
         with (
             files.unless_unwritable()
         ):  # then its vote is void, but others need its list to catch up
-            await disk.remember(Marks() if is_wary else marks)
+            await self._hear(disk, Marks() if is_wary else marks)
             is_durable = True
         return Holdings(
             serving=self.serving and is_durable and not is_wary,
@@ -281,7 +288,7 @@ class StoreServer:
                     heeds_all=heeds_all,
                 )
             for each in sorted(holdings.values(), key=lambda each: not each.serving):
-                await disk.remember(each.marks)  # singly, since one may be another fleet's
+                await self._hear(disk, each.marks)  # singly, since one may be another fleet's
             return holdings
 
         await compare(heeds_all=False)

@@ -1,0 +1,9 @@
+# A lone replica founded a second fleet
+
+**Found** when [the list of replicas](../the-set-of-replicas.md) was first stored. An empty replica whose file lists only itself, started while the others were down, ran beside them for good.
+
+**Fix.** It stops with status 2 once a majority of a list that includes it calls. One caller is not enough, or a stray machine could stop a true fleet of one.
+
+**Left.** Until then it runs. Its disk, its file and all that it hears are those of a new fleet of one, which must start.
+
+**Tests.** The last two in `tests/coordinator/test_roster.py`. **Cost:** none.

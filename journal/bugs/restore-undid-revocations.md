@@ -1,0 +1,12 @@
+# A restore onto empty disks undid revocations
+
+**Found** in the manual, which told the operator to revoke again.
+
+**Cause.** Nothing that outlives the replicas' disks knew of them.
+
+**Fix.** Agents keep the revocations beside their blocklist, and hand them in when a relay announces others. They are signed with the replicas' key, so an agent can revoke nothing that the fleet has not.
+Grants are left out, so none can let anybody in. `restore` also names the tokens that it brings back. Suspending all tokens was rejected: a backup promises to hold them.
+
+**Left.** A token works for the seconds until the first agent is in touch, and for good if every agent has lost its disk too.
+
+**Test.** `test_a_restore_brings_back_no_revoked_token_and_no_maps_number` in `tests/fleet/test_upkeep.py`. **Cost:** one call from each agent for each revocation, and agents can read the revoked names.
