@@ -109,7 +109,7 @@ def test_counters_are_those_recorded_so_that_no_restart_lowers_them():
 def test_a_round_that_sends_nothing_is_named_until_it_moves_or_is_paused(monkeypatch):
     def stuck_at(now, probes, state=PROBING):
         monkeypatch.setattr(time, "monotonic", lambda: now)
-        tallies.note(3, [shard(0.2, probes=probes)])
+        tallies.keep(3, dict.fromkeys(range(state.round.shards), Tally(probes=probes)))
         return tallies.entered(state).stuck
 
     tallies, paused = Tallies(), msgspec.structs.replace(PROBING, paused=True)

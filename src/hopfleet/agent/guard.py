@@ -28,7 +28,7 @@ FETCH_S = 10.0
 log = logging.getLogger(__name__)
 
 
-class _Stored(msgspec.Struct, frozen=True):
+class _Stored(msgspec.Struct, frozen=True, omit_defaults=True):
     memory: Memory = Memory()
     blocks: dict[int, Sequence[Prefix]] = {}  # by the edition that last had them
     revocations: bytes = b""  # for a fleet that has forgotten them

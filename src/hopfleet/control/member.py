@@ -14,7 +14,7 @@ import tempfile
 import time
 import zlib
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -350,8 +350,9 @@ class _Guard:
         self._etcd_dir.parent.mkdir(parents=True, exist_ok=True)
         tempfile.TemporaryFile(dir=self._etcd_dir.parent).close()
         etcd: asyncio.Task[None] | None = None
-        turn = membership.sole_change(self._cluster, self._members)
         try:
+            needs_turns = await membership.needs_turns(self._cluster, self._members)
+            turn = membership.sole_change(self._cluster) if needs_turns else nullcontext()
             async with asyncio.timeout(CATCH_UP_S), turn:
                 peers = await membership.become_learner(self._cluster, self._me, self._members)
                 self._empty_directory()

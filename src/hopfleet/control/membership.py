@@ -13,11 +13,8 @@ ROLE = "etcd-membership"
 
 
 @asynccontextmanager
-async def sole_change(store: EtcdStore, members: Sequence[Member]) -> AsyncIterator[None]:
+async def sole_change(store: EtcdStore) -> AsyncIterator[None]:
     """With one seat missing from an odd number, a quorum is still a majority of all of them."""
-    if len({each.name for each in members}.union(await _seats(store, members))) <= 3:
-        yield  # no second member finds a quorum while one is out
-        return
     tenure = None
     while tenure is None:
         tenure = await claim(store, await wait_for_vacancy(store, ROLE))
@@ -31,6 +28,11 @@ async def sole_change(store: EtcdStore, members: Sequence[Member]) -> AsyncItera
         await tenure.release(live_until=0)
     finally:
         keeping.cancel()
+
+
+async def needs_turns(store: EtcdStore, members: Sequence[Member]) -> bool:
+    """Of three, no second member finds a quorum while one is out."""
+    return len({each.name for each in members}.union(await _seats(store, members))) > 3
 
 
 async def become_learner(store: EtcdStore, me: Member, members: Sequence[Member]) -> list[Member]:
