@@ -71,6 +71,40 @@ async def test_a_backup_with_a_bad_record_gives_an_error_and_not_a_hang(cluster)
         await asyncio.wait_for(cluster.client().read(1), 60)
 
 
+@pytest.mark.parametrize(
+    "end", ["stop", pytest.param("crash", marks=known_issue("Damage can pass for a torn write"))]
+)
+async def test_so_does_a_last_record_that_is_damaged_everywhere(cluster, end):
+    await (await cluster.start()).settle()
+    await (await cluster.client().take_over(1, 0, epoch=1)).save(batch(0))
+    await asyncio.sleep(10)
+    getattr(cluster, end)()
+    for segment in cluster.root.glob("r*/segments/shard0.*"):
+        flip_bit(segment, segment.stat().st_size - 5)
+    await cluster.start()
+    (outcome,) = await asyncio.gather(cluster.client().read(1), return_exceptions=True)
+    assert isinstance(outcome, Lost)
+
+
+@pytest.mark.parametrize("after_crash", [False, True])
+async def test_an_unreadable_sector_is_mended_like_any_damage(cluster, monkeypatch, after_crash):
+    def pread(descriptor, size, offset, pread=os.pread):
+        if os.path.samestat(os.fstat(descriptor), bad.stat()) and offset < 4096:
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        return pread(descriptor, size, offset)
+
+    await (await cluster.start()).settle()
+    await (await cluster.client().take_over(1, 0, epoch=1)).save(batch(7))
+    await asyncio.sleep(10)
+    (bad := cluster.root / "bad").hardlink_to(*cluster.directory(0).glob("segments/shard0.*"))
+    monkeypatch.setattr(os, "pread", pread)
+    if after_crash:
+        cluster.crash()
+        await cluster.start()
+    assert numbers(await asyncio.wait_for(cluster.client(beside=0).read(1), 60)) == [7]
+    await asyncio.wait_for(cluster.settle(), 60)
+
+
 @pytest.mark.parametrize("is_successor", [False, True])
 async def test_a_writer_that_slept_through_a_restore_leaves_no_gap(cluster, is_successor):
     await (await cluster.start()).settle()

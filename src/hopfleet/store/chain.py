@@ -12,7 +12,7 @@ from pathlib import Path
 
 from hopfleet.store import segments
 from hopfleet.store.disk import SEGMENTS, STATE
-from hopfleet.store.errors import Lost, Sealed
+from hopfleet.store.errors import Corrupt, Lost, Sealed
 from hopfleet.store.logs import Logs, Writer
 from hopfleet.store.marks import EVENTS, Log, Marks, Segment
 from hopfleet.store.quorum import Replicas, merged
@@ -73,7 +73,7 @@ def kept_chain(directories: Sequence[Path]) -> list[bytes]:
     payloads: dict[tuple[Segment, int], bytes] = {}
     for directory in directories:
         for path in (directory / SEGMENTS).glob(f"{EVENTS}.*"):
-            with suppress(FileNotFoundError):  # pruned meanwhile
+            with suppress(FileNotFoundError, Corrupt):  # pruned meanwhile, or unreadable
                 offsets = segments.scan(path)
                 names = [(Segment.parse(path.name), sequence) for sequence in offsets]
                 payloads.update(zip(names, segments.read(path, offsets.items()), strict=True))

@@ -5,7 +5,7 @@ import logging
 import os
 import weakref
 import zlib
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -16,7 +16,7 @@ from hopfleet.core import durable
 from hopfleet.core.errors import InputError
 from hopfleet.net import Refused
 from hopfleet.store import files, segments
-from hopfleet.store.errors import Corrupt
+from hopfleet.store.errors import Corrupt, reading
 from hopfleet.store.marks import Marks, Segment
 from hopfleet.store.protocol import CHUNK_BYTES, Held, Wanted
 from hopfleet.store.shelf import Shelf
@@ -32,6 +32,7 @@ class _State(msgspec.Struct):
     marks: Marks
     items_at_stop: int | None = None  # records and bundles; set only by a clean stop
     home_at_stop: tuple[int, int] | None = None  # which no copy of the files shares
+    ends_at_stop: dict[Segment, int] = {}
 
 
 class Disk:
@@ -55,11 +56,17 @@ class Disk:
         self._offsets: defaultdict[Segment, segments.Offsets] = defaultdict(dict)
         for segment in self._files():
             if self.marks.keeps(segment.log):
-                self._index(segment, segments.scan(self._segments / segment.name))
+                self._index(segment, _scan(self._segments / segment.name))
                 durable.sync(self._segments / segment.name)  # a crash may have come before the sync
         durable.sync(self._segments)
         for partial in directory.glob("state.*"):
             partial.unlink(missing_ok=True)
+        # Without these, damage at a segment's end would pass for a write that a crash has torn.
+        self.ends_at_stop = {
+            segment: end
+            for segment, end in state.ends_at_stop.items()
+            if self.marks.keeps(segment.log) and end > self.held.get(segment, Held()).end
+        }
         at_stop = state.items_at_stop
         is_whole = at_stop is not None and self._count_items() >= at_stop
         self.stopped_cleanly = is_whole and state.home_at_stop == _home(self._anchor)
@@ -87,7 +94,10 @@ class Disk:
                 self._durable_marks = marks
 
     def note_clean_stop(self) -> None:
-        _write_state(self._state_path, _State(self.marks, self._count_items(), _home(self._anchor)))
+        ends = Counter({segment: held.end for segment, held in self.held.items()})
+        ends |= Counter(self.ends_at_stop)
+        state = _State(self.marks, self._count_items(), _home(self._anchor), ends)
+        _write_state(self._state_path, state)
 
     async def append(self, segment: Segment, payloads: list[tuple[int, bytes]]) -> None:
         known = self._offsets.get(segment, {})
@@ -135,7 +145,7 @@ class Disk:
         for segment in list(self._offsets):
             expected = set(self._offsets.get(segment, ()))
             found: segments.Offsets = {}
-            with suppress(FileNotFoundError):
+            with suppress(FileNotFoundError, Corrupt):
                 found = await asyncio.to_thread(segments.scan, self._segments / segment.name)
             if expected - found.keys() and self.marks.keeps(segment.log):
                 raise self._note_damage(f"{segment.name} has lost records")
@@ -175,6 +185,15 @@ class Disk:
         return Corrupt(cause)
 
 
+def _scan(path: Path) -> segments.Offsets:
+    try:
+        return segments.scan(path)
+    except Corrupt as error:
+        log.error("%s; what it lacks will be restored from the other replicas", error)
+        segments.renew(path)
+        return segments.scan(path)
+
+
 def _write_state(path: Path, state: _State) -> None:
     body = bytes([FORMAT]) + msgspec.msgpack.encode(state)
     durable.replace(path, zlib.crc32(body).to_bytes(4) + body)
@@ -202,9 +221,12 @@ def read_marks(directory: Path) -> Marks:
 
 def _read_state(path: Path) -> _State:
     try:
-        content = path.read_bytes()
+        with reading(path):
+            content = path.read_bytes()
     except FileNotFoundError:
         return _State(Marks())
+    except Corrupt:
+        content = b""
     checksum, body = content[:4], content[4:]
     if not body or checksum != zlib.crc32(body).to_bytes(4):
         log.error("%s is damaged, and will be restored from the other replicas", path)

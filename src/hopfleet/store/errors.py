@@ -1,6 +1,9 @@
 """How a store call can fail. A lack of replicas is no failure: the call waits."""
 
 import errno
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
 
 from hopfleet.core.errors import HopfleetError
 from hopfleet.net import RpcError
@@ -27,6 +30,17 @@ class Corrupt(HopfleetError):
 
 
 PASSING = (RpcError, OSError, Corrupt)  # another try, or another replica, may do better
+
+
+@contextmanager
+def reading(path: Path) -> Iterator[None]:
+    """A sector that cannot be read is damage, like one that reads wrongly."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno in (errno.EIO, errno.EBADMSG, errno.EUCLEAN):
+            raise Corrupt(f"{path}: {error.strerror}") from error
+        raise
 
 
 _UNWRITABLE = errno.ENOSPC, errno.EDQUOT, errno.EROFS, errno.EIO, errno.EACCES, errno.EPERM

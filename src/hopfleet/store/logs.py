@@ -22,7 +22,7 @@ from hopfleet.core.errors import HopfleetError
 from hopfleet.net import Client, Unavailable
 from hopfleet.store import protocol, segments, transfer
 from hopfleet.store.disk import SEGMENTS
-from hopfleet.store.errors import PASSING, Lost, NotKept, raise_if_unwritable
+from hopfleet.store.errors import PASSING, Corrupt, Lost, NotKept, raise_if_unwritable
 from hopfleet.store.files import Scratch
 from hopfleet.store.marks import EVENTS, JOB, MAP, Log, Marks, Segment, Term
 from hopfleet.store.protocol import TRANSFER_S, Holdings, Receipt, Record
@@ -74,6 +74,8 @@ class Snapshot:
     async def add(self, latest: Segment, replicas: Replicas) -> None:
         held = [each.segments.get(latest, protocol.Held()) for each in self._holdings.values()]
         end = max(each.end for each in held)
+        if all(each.ends_at_stop.get(latest, 0) > end for each in self._holdings.values()):
+            raise _Gap(latest, end)
         if end <= self.counts[latest]:
             return
         try:
@@ -116,9 +118,9 @@ class Snapshot:
         path = self.scratch.path / segment.name
         try:
             os.link(self._local / segment.name, path)
-        except FileNotFoundError:
+            return _at(path, segments.scan(path))
+        except (FileNotFoundError, Corrupt):
             return {}
-        return _at(path, segments.scan(path))
 
 
 def _at(path: Path, offsets: segments.Offsets) -> dict[int, Location]:

@@ -9,11 +9,12 @@ import os
 import struct
 import zlib
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import TypeAlias
 
-from hopfleet.core.durable import opened
-from hopfleet.store.errors import Corrupt
+from hopfleet.core.durable import opened, replace
+from hopfleet.store.errors import Corrupt, reading
 from hopfleet.store.protocol import MAX_RECORD_BYTES
 
 Offsets: TypeAlias = dict[int, int]  # by sequence
@@ -21,6 +22,7 @@ Offsets: TypeAlias = dict[int, int]  # by sequence
 _MAGIC = b"\xf1hop\x01"  # ends with the format's version
 _HEADER = struct.Struct("<5sIII")  # magic, sequence, length, checksum
 _SEARCH_BYTES = 1 << 16
+_SECTOR_BYTES = 1 << 12
 
 
 def append(path: Path, payloads: Iterable[tuple[int, bytes]]) -> Offsets:
@@ -40,7 +42,7 @@ def append(path: Path, payloads: Iterable[tuple[int, bytes]]) -> Offsets:
 
 def read(path: Path, places: Iterable[tuple[int, int]]) -> Iterator[bytes]:
     """The payloads of records, given by sequence and offset."""
-    with opened(path) as descriptor:
+    with reading(path), opened(path) as descriptor:
         for sequence, offset in places:
             record = _record_at(descriptor, path, offset)
             if record is None or record[0] != sequence:
@@ -49,9 +51,9 @@ def read(path: Path, places: Iterable[tuple[int, int]]) -> Iterator[bytes]:
 
 
 def scan(path: Path) -> Offsets:
-    """Find every sound record."""
+    """Find every sound record. Raise Corrupt if a sector cannot be read."""
     offsets = {}
-    with opened(path) as descriptor:
+    with reading(path), opened(path) as descriptor:
         offset, size = 0, os.fstat(descriptor).st_size
         while offset < size:
             if record := _record_at(descriptor, path, offset):
@@ -61,6 +63,17 @@ def scan(path: Path) -> Offsets:
                 found = os.pread(descriptor, _SEARCH_BYTES + len(_MAGIC), offset + 1).find(_MAGIC)
                 offset += 1 + found if found >= 0 else _SEARCH_BYTES
     return offsets
+
+
+def renew(path: Path) -> None:
+    """Copy the file off its bad sectors, or the next records might be appended into one."""
+    content = bytearray(path.stat().st_size)
+    with opened(path) as descriptor:
+        for offset in range(0, len(content), _SECTOR_BYTES):
+            with suppress(Corrupt), reading(path):
+                sector = os.pread(descriptor, _SECTOR_BYTES, offset)
+                content[offset : offset + len(sector)] = sector
+    replace(path, bytes(content))
 
 
 def _record_at(descriptor: int, path: Path, offset: int) -> tuple[int, bytes] | None:

@@ -14,7 +14,7 @@ import msgspec
 from hopfleet.core import durable
 from hopfleet.core.pruning import HOPS, PRUNED
 from hopfleet.store import files
-from hopfleet.store.errors import Corrupt
+from hopfleet.store.errors import Corrupt, reading
 from hopfleet.store.marks import DRAFT, MAP, Bundle, Marks
 from hopfleet.store.protocol import CHUNK_BYTES, Chunk, Index, Offer, Place, Remnant
 
@@ -85,7 +85,7 @@ class Shelf:
         folder = self.folder(bundle)
         if (index := _read_index(folder, bundle)) is None:
             return None
-        with suppress(FileNotFoundError):
+        with suppress(FileNotFoundError, Corrupt), reading(folder):
             states = list(_states(folder, index))
             unchanged = not thoroughly and self._verified.get(bundle) == states
             if unchanged or _matches(folder, index):
@@ -204,7 +204,7 @@ class Shelf:
 
 def _read_index(folder: Path, bundle: Bundle) -> Index | None:
     """None if it is absent or damaged."""
-    with suppress(FileNotFoundError, ValueError):
+    with suppress(FileNotFoundError, ValueError, Corrupt), reading(folder):
         index = msgspec.json.decode((folder / _INDEX).read_bytes(), type=Index)
         if digest_of(index) == bundle.digest:
             return Index(index.folders, index.files, (folder / _CONTENT / PRUNED).exists())
