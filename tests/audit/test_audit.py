@@ -133,9 +133,9 @@ def test_under_churn_a_path_must_have_held_as_a_whole_for_a_minute(chain, at_s, 
     for sent_s in 0, 200:
         routers.probe(0, Method.UDP, network.target(0), 1, 1, 1, sent_s)
     way = drawing.routers(f"gw0 up0 core {chain} edge")
-    hops = [Hop(n, [text(network.addresses_of(k)[0])], "measured") for n, k in enumerate(way, 1)]
+    hops = [Hop(n, [text(network.addresses_of(k)[0])], "inferred") for n, k in enumerate(way, 1)]
     route, map_ = SimpleNamespace(vantage=0, prefix=0, hops=hops), Mock(network=network)
-    map_.rows.return_value = []
+    map_.rows.return_value = map_.rows_for.return_value = []
     history = History(network, routers.counters())
     paths = audit_paths(map_, history, [(0, 0)], (), lambda pairs: [route] * len(pairs), examples)
     assert examples.get("wrong paths by cause") == (mistake and [f"1: {mistake}"])

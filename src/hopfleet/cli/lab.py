@@ -179,7 +179,7 @@ def audit(
         Path | None, typer.Option(metavar="DIR", help="The map before it, for a warm round.")
     ] = None,
     inventory: Annotated[bool, typer.Option(help="Whether the fleet had routers.csv.")] = True,
-    pairs: Annotated[int, typer.Option(min=1, max=10**7, help="Random paths to check.")] = 10_000,
+    pairs: Annotated[int, typer.Option(min=1, max=10**7, help="Most paths to check.")] = 40_000,
     examples: Annotated[int, typer.Option(min=0, help="Mistakes to show, of each kind.")] = 0,
     as_json: AsJson = False,
 ) -> None:

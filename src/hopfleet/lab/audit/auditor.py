@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Hashable, Iterable, Sequence
+from itertools import product
 from pathlib import Path
 
 import numpy as np
@@ -24,7 +25,7 @@ from hopfleet.maps.answers import Route
 from hopfleet.maps.paths import routes
 from hopfleet.maps.reader import Map
 
-PAIRS = 10_000  # gives path accuracy to about half a point
+PAIRS = 40_000  # all of a small map
 
 
 def audit(
@@ -47,7 +48,7 @@ def audit(
     reader, map_, examples = Map(map_dir), Published(map_dir, network), Examples()
     if not reader.vantage_ids.keys() <= map_.vantages.keys():
         raise InputError(f"{map_dir} was not made on this network: its vantages differ")
-    history = History(network, counters)
+    history = History(network, counters, reader.manifest.started)
 
     listed = network.routers["inventory"] & inventory
     known = listed.copy()
@@ -61,9 +62,8 @@ def audit(
         prefixes = reader.prefix_ids([network.prefix_text(prefix) for _, prefix in wanted])
         return routes(reader, np.array(vantages), prefixes)
 
-    rng = np.random.default_rng(0)
-    vantages = rng.choice([map_.vantages[each.name] for each in reader.vantages], pairs).tolist()
-    drawn = list(zip(vantages, rng.integers(0, len(network.prefixes), pairs).tolist(), strict=True))
+    vantages = [map_.vantages[each.name] for each in reader.vantages]
+    drawn = _draw(vantages, len(network.prefixes), pairs)
     load = audit_load(network, counters, listed, known, previous is None, examples)
     targets = audit_targets(map_, history, Method[reader.settings.protocol.upper()], examples)
     links = audit_links(map_, history, examples)
@@ -84,8 +84,16 @@ def audit(
             _claim(map_, "path_accuracy", paths.accuracy),
         ),
         examples=dict(examples),
-        churn=network.shape.has_churn,
     )
+
+
+def _draw(vantages: list[int], prefixes: int, most: int) -> list[Pair]:
+    """Every pair, or else so many random ones."""
+    if len(vantages) * prefixes <= most:
+        return list(product(vantages, range(prefixes)))
+    rng = np.random.default_rng(0)
+    chosen = rng.choice(vantages, most).tolist()
+    return list(zip(chosen, rng.integers(0, prefixes, most).tolist(), strict=True))
 
 
 def _claim(map_: Published, name: str, truth: Ratio) -> Claim:

@@ -1,5 +1,6 @@
 """The states that a network passed through in a round. A transient is none of them."""
 
+import math
 from collections.abc import Iterator
 
 import numpy as np
@@ -11,12 +12,15 @@ from hopfleet.lab.emulator.tables import Table
 from hopfleet.lab.emulator.truth import Flows, visible_links
 
 HELD_S = 60.0  # under churn, a path is right if it held for so much of the round
+CLOCKS_S = 2.0  # by which a shard's time of a probe may differ from the emulator's
 
 
 class History:
     """Every state but the `first` is `later`, which moves: use each before asking for another."""
 
-    def __init__(self, network: Network, counters: Counters) -> None:
+    def __init__(self, network: Network, counters: Counters, started: float = 0.0) -> None:
+        """`started` is the map's. A simulated emulator's clock counts from then."""
+        self._origin_s = started if counters.ended_s < started else 0.0
         self.first = self.later = Flows(network)
         self._changes = sorted(counters.changes, key=lambda change: change.routed_s)
         self._began_s, self._ended_s = counters.began_s, counters.ended_s
@@ -36,8 +40,23 @@ class History:
         for applied in self._turns(vantage, prefix):
             yield self._after(applied)
 
+    def states_during(
+        self, vantage: int, prefix: int, since: float | None, until: float | None
+    ) -> Iterator[Flows]:
+        """Those that held between two times of the map. An older map has no times."""
+        since_s = -math.inf if since is None else since - self._origin_s - CLOCKS_S
+        until_s = math.inf if until is None else until - self._origin_s + CLOCKS_S
+        applied = 0
+        for following in self._turns(vantage, prefix):
+            if (routed_s := self._changes[following - 1].routed_s) > until_s:
+                break
+            if routed_s >= since_s:
+                yield self._after(applied)
+            applied = following
+        yield self._after(applied)
+
     def spells(self, vantage: int, prefix: int) -> Iterator[tuple[Flows, float]]:
-        """The same, each with the seconds of the round that it lasted."""
+        """All those states, each with the seconds of the round that it lasted."""
         applied, since_s = 0, self._began_s
         for following in self._turns(vantage, prefix):
             change = self._changes[following - 1]

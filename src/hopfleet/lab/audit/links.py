@@ -1,9 +1,8 @@
 """Link recall, false links and false gaps."""
 
-from collections import defaultdict
-
 import numpy as np
 
+from hopfleet.lab.audit.false_links import LinkJudge
 from hopfleet.lab.audit.history import History
 from hopfleet.lab.audit.published import Published
 from hopfleet.lab.audit.score import MAX_EXAMPLES, Examples, Links, Ratio
@@ -26,25 +25,22 @@ _WITNESSES = """
 
 def audit_links(map_: Published, history: History, examples: Examples) -> Links:
     """Only a link that was visible at both the start and the end of the round can be missed."""
-    network = map_.network
-    joined = _adjacency(network.edges[history.ever_up()])
-
-    def is_real(near: str, far: str, gap: int) -> bool:
-        reached = {after for router in map_.senders(near) for after in joined[router]}
-        for _ in range(gap):
-            reached = {after for r in reached if network.mute[r] for after in joined[r]}
-        return not reached.isdisjoint(map_.senders(far))
-
+    network, judge = map_.network, LinkJudge(map_, history)
     links = list(map_.rows("SELECT DISTINCT near, far, gap FROM links ORDER BY ALL"))
-    false = {link for link in links if not is_real(*link)}
-    for near, far, gap in sorted(false):
-        routers = f"routers {map_.router(near)} and {map_.router(far)}"
-        why = f"no {gap} silent routers join {routers}" if gap else f"no link joins {routers}"
-        examples.add("false gaps" if gap else "false links", f"{near} > {far}: {why}")
+    false, unseen = set(), 0
+    for link in links:
+        near, far, gap = link
+        if why := judge.objection(link):
+            false.add(link)
+            named = f"{near} > {far} (routers {map_.router(near)} and {map_.router(far)})"
+            examples.add("false gaps" if gap else "false links", f"{named}: {why}")
+        elif not judge.was_seen(link):
+            unseen += 1
+            examples.add("unseen links", f"{near} > {'* > ' * gap}{far}")
 
     query = "SELECT DISTINCT near, far, gap FROM doubtful_links"
     doubtful = list(map_.rows(query)) if map_.has_doubts else []
-    real_doubts = [link[:2] for link in doubtful if link[2] == 0 and is_real(*link)]
+    real_doubts = [link[:2] for link in doubtful if link[2] == 0 and judge.is_wired(link)]
     held = [link[:2] for link in links if link[2] == 0 and link not in false]
     held += _behind_per_packet(map_, history, real_doubts)
     answered = {address for (address,) in map_.rows("SELECT DISTINCT responder FROM hops")}
@@ -63,6 +59,7 @@ def audit_links(map_: Published, history: History, examples: Examples) -> Links:
         doubtful=len(doubtful),
         false=sum(gap == 0 for _, _, gap in false),
         false_gaps=sum(gap > 0 for _, _, gap in false),
+        unseen=unseen,
     )
 
 
@@ -76,13 +73,6 @@ def _pool_egresses(network: Network, links: Table) -> Table:
     far = network.routers[network.owners[interface]]
     pooled = np.where(far["source"] > Source.LOOPBACK, far["first_interface"], interface)
     return np.unique(link_keys(links >> 32, pooled))
-
-
-def _adjacency(edges: Table) -> dict[int, set[int]]:
-    joined = defaultdict(set)
-    for near, far in edges[["near", "far"]][edges["near"] >= 0].tolist():
-        joined[near].add(far)
-    return joined
 
 
 def _behind_per_packet(

@@ -4,10 +4,10 @@ import numpy as np
 
 from hopfleet.lab.audit.score import Examples, Load, Ratio
 from hopfleet.lab.emulator import Counters, Network
+from hopfleet.lab.emulator.course import CHANGE_S
 from hopfleet.lab.emulator.tables import Table
 
 KNOWN_AFTER_S = 3.0  # a lease term: a router that has answered so long counts as known
-CHANGE_S = 1.0  # after a route changes, in which probes that were under way may still arrive
 
 
 def audit_load(
@@ -29,7 +29,7 @@ def audit_load(
     tight = tighter[asked]
     excused = (tallies["drops"] - tallies["later_drops"]) * (tight & first_round)
     overruns = tallies[(tallies["peak"] > rate[asked]) | (tallies["drops"] > excused)]
-    is_at_change = _at_changes(overruns, counters)
+    is_at_change = np.array([_is_diverted(t, rate[t["router"]], counters) for t in overruns], bool)
     diverted, overruns = overruns[is_at_change], overruns[~is_at_change]
     start_s = tallies["first_request_s"].min(initial=np.inf)
     for router, requests, drops, peak, first_s, from_s, to_s, _ in overruns.tolist():
@@ -46,10 +46,12 @@ def audit_load(
         examples.add("Echo Requests", f"router {router} got {peak} in a second")
 
     familiar = overruns["last_overrun_s"] > overruns["first_request_s"] + KNOWN_AFTER_S
+    within_rate = overruns["peak"] <= rate[overruns["router"]]
     return Load(
         overruns=len(overruns),
         overruns_known=int((known[overruns["router"]] | familiar).sum()),
         overruns_listed=int(listed[overruns["router"]].sum()),
+        overruns_tight=int((tighter[overruns["router"]] & within_rate).sum()),
         overruns_at_changes=len(diverted),
         drops_at_changes=int(diverted["drops"].sum()),
         drops=int(tallies["drops"].sum()),
@@ -67,12 +69,19 @@ def audit_load(
     )
 
 
-def _at_changes(overruns: Table, counters: Counters) -> Table:
-    """By tally: whether its router was overrun only right after changes."""
-    changes_s, times = np.array([-np.inf, *sorted(counters.changed_at_s)]), counters.overrun_times
+def _is_diverted(tally: Table, rate: float, counters: Counters) -> bool:
+    """Whether probes that a change had just diverted explain all of a router's overruns."""
+    router = tally["router"]
+    arrivals_s = counters.diverted["at_s"][counters.diverted["router"] == router]
+    others_s = counters.overrun_times["at_s"][counters.overrun_times["router"] == router]
+    overruns_s = np.array([tally["first_overrun_s"], tally["last_overrun_s"], *others_s])
 
-    def is_soon(at_s: Table) -> Table:
-        return np.asarray(at_s <= changes_s[changes_s.searchsorted(at_s, "right") - 1] + CHANGE_S)
+    def follows(causes_s: Table) -> Table:
+        """By overrun and cause."""
+        after_s = overruns_s[:, None] - causes_s
+        return np.asarray((after_s >= 0) & (after_s <= CHANGE_S))
 
-    has_others = np.isin(overruns["router"], times["router"][~is_soon(times["at_s"])])
-    return is_soon(overruns["first_overrun_s"]) & is_soon(overruns["last_overrun_s"]) & ~has_others
+    # Each diverted probe takes one token, and adds one to a second's count.
+    excess, blamed = max(tally["drops"], tally["peak"] - rate), follows(arrivals_s)
+    is_explained = follows(np.array(counters.changed_at_s)).any(axis=1) & blamed.any(axis=1)
+    return bool(is_explained.all() and excess <= blamed.any(axis=0).sum())

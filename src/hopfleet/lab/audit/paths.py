@@ -1,4 +1,4 @@
-"""Path accuracy and traceroutes held on random (vantage, prefix) pairs, and false silent hops."""
+"""Path accuracy and traceroutes held on (vantage, prefix) pairs, and false hops."""
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Sequence
@@ -7,6 +7,7 @@ from typing import NamedTuple, TypeAlias
 
 from hopfleet.core.addresses import Address, parse, text
 from hopfleet.lab.audit.history import History
+from hopfleet.lab.audit.measured import Measured, false_measured
 from hopfleet.lab.audit.published import Published
 from hopfleet.lab.audit.score import Examples, Paths, Ratio
 from hopfleet.lab.emulator.network import Network
@@ -20,6 +21,7 @@ Pair: TypeAlias = tuple[int, int]  # a vantage and a prefix
 UNKNOWN, BRIEF = "unknown hop", "held too briefly"  # the mistakes that say nothing false
 MIXED = "mixes states"
 _UNANSWERED = "SELECT DISTINCT vantage, target, hop_limit FROM hops WHERE responder IS NULL"
+_PROBED = "SELECT DISTINCT vantage, target FROM hops ORDER BY hash(vantage, target) LIMIT $1"
 
 
 class Verdict(NamedTuple):
@@ -42,21 +44,33 @@ def audit_paths(
     """A path is right if it was so, as a whole, in some state of the network."""
     network, random = map_.network, Random(0)
     unanswered = _unanswered(map_)
-    false_silent: dict[Pair, int] = {}
+    examined: dict[Pair, Verdict] = {}
+    measured: list[Measured] = []
 
     def examine(pair: Pair, route: Route) -> Verdict:
+        if pair in examined:
+            return examined[pair]
+        measured.extend(
+            Measured(*pair, address, hop.hop)
+            for hop in route.hops
+            if hop.evidence == "measured"
+            for address in hop.addresses
+        )
         silences, spells = unanswered.get(pair, ()), history.spells(*pair)
         judged = ((judge(state, *pair, route.hops, silences), for_s) for state, for_s in spells)
         verdict = _best(judged, history.needed_s)
         if verdict.mistake and _is_mixed(history, pair, route.hops):
             verdict = verdict._replace(mistake=MIXED)
             examples.add("paths that mix states", _example(route, verdict))
-        if verdict.false_silent and pair not in false_silent:
-            false_silent[pair] = verdict.false_silent
+        if verdict.false_silent:
             examples.add("false silent hops in paths", _example(route, verdict))
+        examined[pair] = verdict
         return verdict
 
-    suspects = sorted(unanswered)
+    probed = sorted(_probed(map_, len(pairs)).difference(pairs))
+    for pair, route in zip(probed, paths_of(probed), strict=True):
+        examine(pair, route)
+    suspects = sorted(unanswered.keys() - {*pairs, *probed})
     for pair, route in zip(suspects, paths_of(suspects), strict=True):
         if any(hop.evidence == "silent" and hop.hop in unanswered[pair] for hop in route.hops):
             examine(pair, route)
@@ -86,8 +100,9 @@ def audit_paths(
         ),
         traceroutes_held=Ratio.of(held, len(verdicts)),
         unknown=sum(v.mistake == UNKNOWN for v in verdicts),
-        mixed=sum(v.mistake == MIXED for v in verdicts),
-        false_silent=sum(false_silent.values()),
+        mixed=sum(v.mistake == MIXED for v in examined.values()),
+        false_silent=sum(v.false_silent for v in examined.values()),
+        false_measured=false_measured(map_, history, measured, examples),
         misplaced_silent=sum(v.misplaced_silent for v in verdicts),
     )
 
@@ -135,6 +150,12 @@ def _is_mixed(history: History, pair: Pair, hops: Sequence[Hop]) -> bool:
     return set().union(*shown) not in shown
 
 
+def _probed(map_: Published, most: int) -> set[Pair]:
+    """Some pairs that have results of their own, as few random pairs of a large map do."""
+    pairs = ((map_.vantages[name], map_.prefix(to)) for name, to in map_.rows(_PROBED, most))
+    return {pair for pair in pairs if pair[1] >= 0}
+
+
 def _unanswered(map_: Published) -> dict[Pair, set[int]]:
     """The hops at which a probe drew no reply, though some flow meets a router that answers."""
     network, mute = map_.network, map_.network.mute.tolist()
@@ -178,7 +199,7 @@ def judge(
     mistake, detail = _first_mistake(layers, shown, hops, listed)
 
     # A silent hop in a wrongly inferred path is that path's mistake. It counts as false when it was
-    # measured, or when the hops on both sides show that the path is at the right place.
+    # measured or placed, or when the hops on both sides show that the path is at the right place.
     placed = [n < len(true) and bool(addresses & true[n]) for n, addresses in enumerate(listed)]
     untrue = [
         n
@@ -186,7 +207,9 @@ def judge(
         if hop.evidence == "silent" and (n >= len(true) or None not in true[n])
     ]
     false_silent = sum(
-        hops[n].met or (n < len(true) and n + 1 in unanswered) or _is_flanked(n, hops, placed)
+        bool(hops[n].met or hops[n].placed)
+        or (n < len(true) and n + 1 in unanswered)
+        or _is_flanked(n, hops, placed)
         for n in untrue
     )
     found = sum(len(ours & theirs) for ours, theirs in zip(listed, true, strict=False))

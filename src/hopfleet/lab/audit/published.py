@@ -2,12 +2,13 @@
 
 import json
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
 import duckdb
 import numpy as np
+import pyarrow as pa
 
 from hopfleet.core.addresses import parse, text
 from hopfleet.core.errors import InputError
@@ -36,14 +37,26 @@ class Published:
             path = directory / f"{name}.parquet"
             files = sorted(path.rglob("*.parquet")) if path.is_dir() else [path]
             try:
-                self._database.read_parquet([str(file) for file in files]).create_view(name)
+                table = self._database.read_parquet([str(file) for file in files])
             except duckdb.Error as error:
                 raise InputError(f"{path} cannot be read: {error}") from None
+            if name == "hops" and "time" not in table.columns:
+                table = table.project("*, NULL::DOUBLE AS time")
+            table.create_view(name)
 
     def rows(self, query: str, *parameters: object) -> Iterator[tuple[Any, ...]]:
         cursor = self._database.execute(query, parameters)
         while rows := cursor.fetchmany(_ROWS_PER_FETCH):
             yield from rows
+
+    def rows_for(
+        self, query: str, columns: Sequence[str], wanted: Collection[Sequence[object]]
+    ) -> Iterator[tuple[Any, ...]]:
+        """The query reads the given rows as the table `wanted`, and has no result without any."""
+        if wanted:
+            table = pa.table(list(map(list, zip(*wanted, strict=True))), names=list(columns))
+            self._database.register("wanted", table)
+            yield from self.rows(query)
 
     def interface(self, address: str) -> int:
         """-1 unless the address is one router's own."""

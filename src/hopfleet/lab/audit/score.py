@@ -26,7 +26,8 @@ class Load(msgspec.Struct):
     overruns: int  # routers
     overruns_known: int
     overruns_listed: int  # in the fleet's inventory
-    overruns_at_changes: int  # further routers, only within a second of a route change
+    overruns_tight: int  # only of a limit that is tighter than configured
+    overruns_at_changes: int  # further routers, only by probes that a route change diverted
     drops_at_changes: int  # theirs
     drops: int
     learning_drops: int  # of those, while a first round found a limit tighter than configured
@@ -71,6 +72,7 @@ class Links(msgspec.Struct):
     doubtful: int
     false: int
     false_gaps: int
+    unseen: int  # not false, but no flow of the round shows them
 
 
 class Targets(msgspec.Struct):
@@ -88,6 +90,7 @@ class Paths(msgspec.Struct):
     traceroutes_held: Ratio
     unknown: int  # wrong paths that admit it: all but their unknown hops are right
     false_silent: int
+    false_measured: int  # addresses
     misplaced_silent: int  # in paths that were inferred wrongly; they count against accuracy
     mixed: int = 0  # wrong paths with addresses from both before and after a change
     changed: Ratio = Ratio.of(0, 0)  # accuracy among the pairs that changed since the last round
@@ -137,7 +140,6 @@ class Score(msgspec.Struct):
     aliases: Aliases
     honesty: Honesty
     examples: dict[str, list[str]]
-    churn: bool = False
 
     @property
     def false_silent_hops(self) -> int:
@@ -148,7 +150,9 @@ class Score(msgspec.Struct):
         least_accuracy = LEAST_ON_REAL_GRAPHS if self.real_graphs else LEAST_PATH_ACCURACY
         gates = {
             "the emulator fell behind, so the run is void": not self.load.void,
-            "overruns": self.load.overruns == 0,
+            "overruns": self.load.overruns == self.load.overruns_tight,
+            "overruns of listed routers": self.load.overruns_listed == 0,
+            "overruns of unlisted tight routers": self.load.overruns_tight == 0,
             "Echo Requests": self.load.echo_overruns == 0,
             "targets accounted for": self.targets.accounted.share == 1,
             "last hops": self.targets.last_hops.share >= LEAST_LAST_HOPS,
@@ -156,9 +160,11 @@ class Score(msgspec.Struct):
             "wrong hops or endings": self.targets.wrong_ends == 0,
             "link recall": self.links.recall.share >= LEAST_LINK_RECALL,
             "false links": self.links.false == 0,
+            "unseen links": self.links.unseen == 0,
             "false silent hops": self.false_silent_hops == 0,
+            "false measured hops": self.paths.false_measured == 0,
             "path accuracy": self.paths.accuracy.share >= least_accuracy,
-            "paths that mix states": not (self.churn and self.paths.mixed),
+            "paths that mix states": self.paths.mixed == 0,
             "false aliases": self.aliases.precision.share == 1,
         }
         return [gate for gate, passed in gates.items() if not passed]
@@ -182,6 +188,7 @@ class Score(msgspec.Struct):
             "highest peak": f"{load.highest_peak:.0%} of a router's rate",
             "overruns": f"{load.overruns:,} routers, {load.overruns_known:,} of them known",
             "  in the inventory": f"{load.overruns_listed:,}",
+            "  unlisted and tight": f"{load.overruns_tight:,}",
             "  drops at tight routers": load.tight_drops,
             "  while learning, apart": f"{load.learning_drops:,}",
             "  at route changes, apart": f"{load.overruns_at_changes:,} routers, "
@@ -196,9 +203,11 @@ class Score(msgspec.Struct):
             **({"  by egress address": links.recall_by_address} if self.real_graphs else {}),
             "  the map's coverage": self.honesty.link_coverage,
             "false links": f"{links.false:,}",
+            "unseen links": f"{links.unseen:,}",
             "doubtful links": f"{links.doubtful:,}",
             "false silent hops": f"{self.false_silent_hops:,}",
             "  in wrong paths, apart": f"{paths.misplaced_silent:,}",
+            "false measured hops": f"{paths.false_measured:,}",
             "path accuracy": paths.accuracy,
             "  engineered prefixes": paths.engineered,
             **({"  changed pairs": paths.changed} if paths.changed.whole else {}),

@@ -55,6 +55,8 @@ class Counters:
     changed_at_s: tuple[float, ...] = ()  # on any host, and also as each transient ended
     began_s: float = math.inf  # at the first probe
     ended_s: float = 0.0  # at the last
+    # The requests that would have gone elsewhere a moment before, and when they arrived.
+    diverted: Table = field(default_factory=lambda: np.zeros(0, OVERRUN))
 
     @property
     def failed_links(self) -> tuple[int, ...]:
@@ -87,6 +89,7 @@ class Counters:
             tuple(sorted(at_s for host in hosts for at_s in host.changed_at_s)),
             min(host.began_s for host in hosts),
             max(host.ended_s for host in hosts),
+            np.concatenate([host.diverted for host in hosts]),
         )
 
     def save(self, file: Path | BinaryIO) -> None:
@@ -116,7 +119,7 @@ def _course(saved: Mapping[str, Table]) -> dict[str, Any]:
         changes = tuple(Change(Kind.LINK_DOWN, *each) for each in failed)
         return {"changes": changes, "changed_at_s": tuple(times)}
     return {
-        "overrun_times": saved["overrun_times"],
+        **{name: saved[name] for name in ("overrun_times", "diverted") if name in saved},
         "changes": msgspec.json.decode(saved["changes"].item(), type=tuple[Change, ...]),
         "changed_at_s": tuple(saved["changed_at_s"].tolist()),
         **{name: saved[name].item() for name in ("began_s", "ended_s")},

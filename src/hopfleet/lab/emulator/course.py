@@ -1,6 +1,7 @@
 """A running network: it undergoes its planned changes and those asked for, and logs them."""
 
 import math
+from collections import deque
 from collections.abc import Callable
 from contextlib import AbstractContextManager, nullcontext
 from functools import cached_property
@@ -9,11 +10,30 @@ from operator import attrgetter
 import numpy as np
 from msgspec.structs import replace
 
+from hopfleet.lab.emulator._forwarding import Forwarder
 from hopfleet.lab.emulator.changes import Change, Transient
 from hopfleet.lab.emulator.churn import plan_of
 from hopfleet.lab.emulator.network import Network
 from hopfleet.lab.emulator.patches import Patch, Patched
 from hopfleet.lab.emulator.tables import ALL_ROUTES, TROUBLE, Table
+
+CHANGE_S = 1.0  # after a route changes, in which probes that were under way may still arrive
+
+
+class Former:
+    """The network as it was CHANGE_S ago, which tells the probes that a change has diverted."""
+
+    def __init__(self, network: Network) -> None:
+        self.pending: deque[tuple[float, Patch, Table]] = deque()  # when due, and the troubles
+        self._patched = Patched(network)
+        self._forwarder = self._patched.network.forwarder
+
+    def forwarder(self, now_s: float) -> Forwarder:
+        while self.pending and self.pending[0][0] <= now_s:
+            _, patch, troubles = self.pending.popleft()
+            self._patched.apply(patch)
+            self._forwarder = self._patched.network.troubled_forwarder(troubles)
+        return self._forwarder
 
 
 class Course:
@@ -30,6 +50,7 @@ class Course:
         self.walk = network.forwarder.walk
         self.log: list[Change] = []
         self.moments_s: list[float] = []  # at which forwarding changed
+        self.fresh_until_s = -math.inf  # until when `former` differs
         self.began_s = math.inf  # from when the plan counts
         self._lock, self._clock = lock or nullcontext(), clock
         self._plan = plan_of(network)
@@ -61,6 +82,10 @@ class Course:
         return change
 
     @cached_property
+    def former(self) -> Former:
+        return Former(self.network)
+
+    @cached_property
     def _patched(self) -> Patched:
         return Patched(self.network)
 
@@ -70,10 +95,13 @@ class Course:
         for each in self._unsettled:
             route = ALL_ROUTES if each.is_of_link else each.subject
             troubles[_troubled(network, each)] = route, [None, *Transient].index(each.transient)
+        former = self.former  # its tables are copied without the lock
         with self._lock:
             self._patched.apply(patch)
             self.network, self.walk = network, network.troubled_forwarder(troubles).walk
             self.moments_s.append(self._clock() if self._clock else now_s)
+            self.fresh_until_s = self.moments_s[-1] + CHANGE_S
+            former.pending.append((self.fresh_until_s, patch, troubles))
 
 
 def _waits(change: Change) -> bool:

@@ -101,6 +101,7 @@ class Routers:
         self._fragmented: dict[int | Address, int] = {}
         self._used_by_others: dict[int | Address, int] = {}  # fragment ids
         self._lowered_mtu: dict[tuple[int, int], float] = {}
+        self._diverted: list[tuple[int, float]] = []
         self._now_s = 0.0  # of the latest probe
         self._began_s = math.inf  # at the first probe
         self._due_s = -math.inf
@@ -151,9 +152,8 @@ class Routers:
             and 0 <= sent_s - self._began_s - shape.blackout_at_s < shape.blackout_s
         ):
             return None
-        end = self._course.walk(
-            vantage, target, PROTOCOLS[method], label, ports, hop_limit, self._probes
-        )
+        packet = vantage, target, PROTOCOLS[method], label, ports, hop_limit, self._probes
+        end = self._course.walk(*packet)
         if end is None or (shape.loss and chance() < shape.loss / 2):
             return None
         stop, router, interface, hop, delay_s, fate, code, label, hops_left, passed = end
@@ -190,6 +190,10 @@ class Routers:
             return self._from_router_itself(answer, method, traits)
         if method == _TOO_BIG:  # no error is sent about a Packet Too Big
             return None
+        if sent_s < self._course.fresh_until_s:
+            before = self._course.former.forwarder(sent_s).walk(*packet)
+            if before is None or before[:2] != end[:2]:
+                self._diverted.append((router, answer.arrival_s))
         if stop != _EXPIRED or fate == _NO_ROUTE:
             _refuse(answer, fate, code)
             if traits.quirks & Quirk.LOWERS_FIRST and fate in _AFTER_LOWERING:
@@ -257,6 +261,7 @@ class Routers:
             changed_at_s=tuple(self._course.moments_s),
             began_s=self._began_s,
             ended_s=self._now_s,
+            diverted=np.array(self._diverted, OVERRUN),
         )
 
     def reset(self) -> None:
@@ -265,6 +270,7 @@ class Routers:
         self._buckets.clear()
         self._errors.clear()
         self._echoes.clear()
+        self._diverted.clear()
 
     def _spend(self, need: int, router: int, arrival_s: float, vantage: int) -> bool:
         if type(meter := self._errors.get(router) or self._new_errors(router)) is Bucket:
