@@ -15,6 +15,7 @@ from hopfleet.lab.emulator.cluster import Emulator
 from hopfleet.lab.faults import Evidence, Injector, Readers, check, injector
 from hopfleet.lab.faults.injector import Kind
 from hopfleet.lab.faults.promises import CHECKERS
+from hopfleet.lab.serving import serving
 from hopfleet.net import free_addresses
 from tests.support.etcd import needs_etcd
 from tests.support.lab import tiny
@@ -95,6 +96,8 @@ class Fleet:
         """The verdicts on the promises that were not kept."""
         assert process.wait(ROUND_LIMIT_S) == 0
         self.counters = self.emulator.counters()
+        with serving(self.api, f"--state={self.state}"):
+            self.readers.wait_for(self.out)
         targets, readings = self.directory / "targets.csv", list(self.readers.readings)
         verdicts = check(
             Evidence(targets, self.receipts, self.out, self.counters, readings, self.maps)

@@ -87,6 +87,7 @@ def test_missing_evidence_proves_nothing(evidence):
         (lambda row: [], {TARGETS}),
         (lambda row: [row, row], {TARGETS}),
         (lambda row: [row | {"last_hop": ip(9)}], {TARGETS}),
+        (lambda row: [row | {"last_hop": ip(5), "vantage": "v1"}], {TARGETS}),  # another target's
         (lambda row: [row | {"last_hop": None}], {TARGETS}),
         (lambda row: [row | {"status": "unfinished"}], {TARGETS, OVERLOAD}),
         (lambda row: [row | {"status": "unfinished", "reason": "no_result"}], {OVERLOAD}),
@@ -117,6 +118,12 @@ def test_a_falsified_destination(evidence, falsify, promises):
 def test_a_wrong_answer_to_a_reader(evidence, serve):
     late = Reading(5, 7, *serve(manifest(evidence.earlier_maps[0]), manifest(evidence.map)))
     assert broken(replace(evidence, readings=[*evidence.readings, late])) == {READERS}
+
+
+@pytest.mark.parametrize("lack", [{"manifest": None, "files": {}}, {"files": {}}])
+def test_readers_who_never_got_the_map_prove_nothing(evidence, lack):
+    readings = [replace(reading, **lack) for reading in evidence.readings]
+    assert broken(replace(evidence, readings=readings)) == {READERS}
 
 
 def test_a_version_that_is_used_twice(evidence):

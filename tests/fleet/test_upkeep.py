@@ -119,7 +119,8 @@ def test_a_round_goes_on_through_an_upgrade_a_growth_and_a_backup_and_ends_after
         fleet.configure(shards=2)
         fleet.round("reload", "--from=a")
         fleet.until(lambda status: status.version == 2)
-    out, readings = assert_sound(site, 2), [each for some in readers for each in some.readings]
+        readers[0].wait_for(out := assert_sound(site, 2))
+    readings = [each for some in readers for each in some.readings]
     checked, breaches = maps_are_whole_and_in_order(
         Evidence(None, None, out, None, readings, [root / "map-1"])
     )

@@ -7,7 +7,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -25,6 +25,7 @@ from hopfleet.lab.drill import Drill, link_to_fail, run_drill
 from hopfleet.lab.emulator import Counters, Network, evolve
 from hopfleet.lab.emulator.cluster import Emulator
 from hopfleet.lab.faults import Evidence, Fault, Injector, Readers, Verdict, check
+from hopfleet.lab.serving import serving
 from hopfleet.lab.usage import Meter, Usage
 from hopfleet.maps.answers import DetailedRoute
 from hopfleet.maps.explain import detailed_route
@@ -78,10 +79,11 @@ def run_demo(
     agents, prefixes = len(network.vantages), min(len(network.prefixes), BUSIEST_PREFIXES)
     hosts = math.ceil(max(agents / AGENTS_PER_HOST, prefixes / PREFIXES_PER_HOST))
     (api,) = free_addresses(1)
+    readers = Readers(api)
     for version in range(1, scenario.rounds + 1):
         before, network = (network, evolve(network)) if maps else (None, network)
         network.save(network_dir := directory / f"network-{version}")
-        run = _Run(scenario, directory, version, api)
+        run = _Run(scenario, directory, version, readers)
         with ExitStack() as running:
             emulator = running.enter_context(Emulator(network_dir, hosts=hosts))
             network.write_inputs(
@@ -94,7 +96,8 @@ def run_demo(
             else:
                 running.close()
                 if scenario.serves:
-                    running.enter_context(_serving([*maps, run.out], api))
+                    sources = (f"--map={each}" for each in (*maps, run.out))
+                    running.enter_context(serving(api, *sources))
             score = audit(
                 network,
                 run.out,
@@ -125,7 +128,7 @@ def run_demo(
 class _Run:
     """One `hopfleet map`, and what is seen of it from outside."""
 
-    def __init__(self, scenario: Scenario, directory: Path, version: int, api: str) -> None:
+    def __init__(self, scenario: Scenario, directory: Path, version: int, readers: Readers) -> None:
         self.out = directory / f"map-{version}"
         self.meter = Meter()
         self.stays = scenario.fails_link and version == scenario.rounds
@@ -133,7 +136,7 @@ class _Run:
         self.loads: dict[str, RouterLoad] = {}  # of each identity, as the status last gave it
         self._scenario, self._directory, self._version = scenario, directory, version
         self._state, self._receipts = directory / "state", directory / f"receipts-{version}"
-        self._api, self._readers = api, Readers(api)
+        self._api, self._readers = readers.api, readers
 
     def run(self, emulator: Emulator, progress: Progress, running: ExitStack) -> float:
         """Return the seconds until its map was there. One that stays ends with `running`."""
@@ -157,7 +160,11 @@ class _Run:
                 time.sleep(SAMPLE_S)
             if fleet.returncode:
                 raise HopfleetError(f"`hopfleet map` ended with status {fleet.returncode}")
-            return time.monotonic() - began
+            round_s = time.monotonic() - began
+            if scenario.fault_every_s:
+                with nullcontext() if self.stays else serving(self._api, f"--state={self._state}"):
+                    self._readers.wait_for(self.out)
+            return round_s
 
     def verdicts(self, counters: Counters, earlier_maps: list[Path]) -> list[Verdict]:
         targets, readings = self._directory / "targets.csv", self._readers.readings
@@ -195,19 +202,6 @@ class _Run:
 def take_second_place() -> None:
     die_with_parent()
     os.nice(NICENESS)
-
-
-@contextmanager
-def _serving(maps: list[Path], api: str) -> Iterator[None]:
-    command = [sys.executable, "-m", "hopfleet", "serve", f"--listen={api}"]
-    command += [f"--map={each}" for each in maps]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, preexec_fn=die_with_parent) as server:
-        try:
-            assert server.stdout
-            server.stdout.readline()  # that it is serving
-            yield
-        finally:
-            server.terminate()
 
 
 @contextmanager

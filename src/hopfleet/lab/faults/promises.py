@@ -4,6 +4,7 @@ import csv
 import hashlib
 import ipaddress
 import json
+from bisect import bisect_left, bisect_right
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
@@ -16,8 +17,9 @@ import pyarrow as pa
 import pyarrow.json
 import pyarrow.parquet as pq
 
+from hopfleet.core.addresses import parse
 from hopfleet.lab.emulator.buckets import Counters
-from hopfleet.lab.faults.readers import Reading
+from hopfleet.lab.faults.readers import Reading, was_downloaded
 
 MAX_EXAMPLES = 5
 
@@ -34,6 +36,12 @@ _RECEIPT = pa.schema(
         "rtt_ms": pa.float64(),
     }
 )
+
+_LAST_REPLIES = """
+    SELECT vantage, responder, list(DISTINCT target) FROM hops
+    SEMI JOIN (SELECT vantage, last_hop AS responder FROM ends) USING (vantage, responder)
+    GROUP BY ALL
+"""
 
 Finding: TypeAlias = tuple[int, list[str]]  # how many cases were checked, and the breaches
 
@@ -104,16 +112,19 @@ def targets_are_accounted_for(evidence: Evidence) -> Finding:
         wanted = {str(ipaddress.IPv6Network(row["prefix"])) for row in csv.DictReader(file)}
     rows = _destinations(evidence.map)
     listed = Counter(row["prefix"] for row in rows)
+    drew: dict[tuple[str, str], list[int]] = {}  # by vantage and responder, the targets in order
     with _hops(evidence.map) as database:
-        answered = set(database.sql("SELECT DISTINCT vantage, responder FROM hops").fetchall())
+        database.read_parquet(str(evidence.map / "destinations.parquet")).create_view("ends")
+        for vantage, responder, targets in database.sql(_LAST_REPLIES).fetchall():
+            drew[vantage, responder] = sorted(int.from_bytes(parse(each)) for each in targets)
     breaches = [f"{prefix} is not listed" for prefix in sorted(wanted - listed.keys())]
     for row in rows:
         prefix, status, last_hop = row["prefix"], row["status"], row["last_hop"]
         if listed[prefix] > 1 or prefix not in wanted:
             breaches.append(f"{prefix} is repeated, or is no target")
         elif status == "traced":
-            if last_hop is None or (row["vantage"], last_hop) not in answered:
-                breaches.append(f"{prefix} is traced to {last_hop}, which never answered")
+            if not _any_within(drew.get((row["vantage"], last_hop), []), prefix):
+                breaches.append(f"{prefix} is traced to {last_hop}, which never answered for it")
         elif status != "unfinished" or not row["reason"]:
             breaches.append(f"{prefix} is {status}, with no reason")
     return len(wanted), breaches
@@ -139,7 +150,8 @@ def maps_are_whole_and_in_order(evidence: Evidence) -> Finding:
                 breaches.append(f"map {reading.version} was served with another {name}")
         if reading.version > max(maps):
             breaches.append(f"map {reading.version} was served, but never delivered")
-    return len(evidence.readings), breaches
+    is_shown = was_downloaded(_manifest(evidence.map)["version"], evidence.readings)
+    return len(evidence.readings) if is_shown else 0, breaches
 
 
 def overload_only_delays(evidence: Evidence) -> Finding:
@@ -168,6 +180,11 @@ def check(evidence: Evidence) -> list[Verdict]:
         checked, breaches = checker(evidence)
         verdicts.append(Verdict(promise, checked, unit, len(breaches), breaches[:MAX_EXAMPLES]))
     return verdicts
+
+
+def _any_within(ascending: list[int], prefix: str) -> bool:
+    network = ipaddress.IPv6Network(prefix)
+    return bisect_left(ascending, int(network[0])) < bisect_right(ascending, int(network[-1]))
 
 
 def _steps_back(readings: Sequence[Reading]) -> Iterable[str]:

@@ -4,9 +4,11 @@ import hashlib
 import http.client
 import threading
 import time
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from dataclasses import dataclass, field
+from pathlib import Path
 from typing import Any, Self
 
 import msgspec
@@ -14,6 +16,7 @@ import msgspec
 READERS = 2
 EVERY_S = 0.05
 TIMEOUT_S = 5.0
+LAST_DOWNLOAD_S = 30.0
 DOWNLOAD_EVERY = 20  # readings, and at once when the version changes
 DOWNLOADED = "destinations.parquet", "links.parquet"
 
@@ -32,15 +35,20 @@ class Reading:
         return self.manifest["version"] if self.manifest else 0
 
 
+def was_downloaded(version: int, readings: Sequence[Reading]) -> bool:
+    return any(reading.files and reading.version == version for reading in readings)
+
+
 class Readers:
     """`api` is HOST:PORT. They outlast the fleet's restarts, so one record can span rounds."""
 
     def __init__(self, api: str) -> None:
         self.readings: list[Reading] = []
-        self._api = api
+        self.api = api
         self._stopping = threading.Event()
 
     def __enter__(self) -> Self:
+        self._stopping.clear()
         self._pool = ThreadPoolExecutor(READERS)
         self._running = [self._pool.submit(self._run) for _ in range(READERS)]
         return self
@@ -50,6 +58,13 @@ class Readers:
         self._pool.shutdown()
         for running in self._running:
             running.result()
+
+    def wait_for(self, map_dir: Path) -> None:
+        """Give them time to download it. A fleet that ends with its round leaves them none."""
+        version = msgspec.json.decode((map_dir / "manifest.json").read_bytes())["version"]
+        deadline = time.monotonic() + LAST_DOWNLOAD_S
+        while not was_downloaded(version, self.readings) and time.monotonic() < deadline:
+            time.sleep(EVERY_S)
 
     def _run(self) -> None:
         version = count = 0
@@ -70,7 +85,7 @@ class Readers:
             version = reading.version
 
     def _get(self, path: str) -> tuple[int | None, bytes]:
-        connection = http.client.HTTPConnection(self._api, timeout=TIMEOUT_S)
+        connection = http.client.HTTPConnection(self.api, timeout=TIMEOUT_S)
         with closing(connection), suppress(OSError, http.client.HTTPException):
             connection.request("GET", path)
             response = connection.getresponse()
