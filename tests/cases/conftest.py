@@ -9,7 +9,7 @@ from tests.cases.expected import OVERDRAWN
 from tests.support.scripted import Round
 
 LIMIT_S = 600  # of virtual time
-CPU_LIMIT_S = 20  # for a planner that spins while virtual time stands still
+CPU_LIMIT_S = 20  # for one virtual second, past which the planner spins
 
 
 def nothing_false(result, also):
@@ -18,7 +18,7 @@ def nothing_false(result, also):
     assert result.run.lost_results == 0
     assert score.targets.accounted.share == 1
     assert score.targets.false_last_hops == score.links.false == score.false_silent_hops == 0
-    assert score.targets.wrong_ends == 0
+    assert score.targets.wrong_ends == score.paths.false_measured == score.links.unseen == 0
     assert score.aliases.precision.share == 1
     assert score.paths.accuracy.part + score.paths.unknown == score.paths.accuracy.whole
 
@@ -52,10 +52,15 @@ def _excused_drops(item):
 
 @contextmanager
 def _cpu_limit():
+    """Yields what starts it anew."""
+
+    def renew(*_):
+        signal.setitimer(signal.ITIMER_PROF, CPU_LIMIT_S)
+
     before = signal.signal(signal.SIGPROF, lambda *_: pytest.fail("the round spins"))
-    signal.setitimer(signal.ITIMER_PROF, CPU_LIMIT_S)
+    renew()
     try:
-        yield
+        yield renew
     finally:
         signal.setitimer(signal.ITIMER_PROF, 0)
         signal.signal(signal.SIGPROF, before)
@@ -68,7 +73,8 @@ def play(tmp_path_factory):
     def run(drawing, **options):
         network, out = drawing.network(), tmp_path_factory.mktemp("map")
         options |= {"limit_s": LIMIT_S, "seed": network.seed}
-        with _cpu_limit():
+        with _cpu_limit() as renew:
+            options |= {"progress": renew, "progress_every_s": 1}
             return Round(network, network.job(), out, drawing.names, **options)
 
     return run
