@@ -10,6 +10,7 @@ from hopfleet.lab.emulator.tables import Fate
 from hopfleet.lab.simulator import run, simulate
 from tests.budget import test_places
 from tests.budget.test_overruns import overrun
+from tests.support.known import known_issue
 
 COPIER_HOP = 6
 
@@ -65,11 +66,20 @@ def play(tmp_path, monkeypatch):
     return play_with
 
 
-@pytest.mark.parametrize(("targets", "silent"), [(12, ""), (120, ""), (12, "pe")])
-def test_only_the_first_probes_go_deep_into_a_loop_that_copies_packets(play, targets, silent):
+def copying_loops(play, targets, silent):
     fates = [Fate.LOOP, Fate.LOOP, Fate.ANSWERS, Fate.DARK, Fate.LOOP]
     drawing = Drawing().sites("core agg pe ce", 1, targets, fates).set(silent, silent=True)
-    played = play(copying(2, is_on_loop=True), drawing)
+    return play(copying(2, is_on_loop=True), drawing)
+
+
+@known_issue("A loop that copies packets")
+def test_a_loop_that_copies_packets_overruns_nothing(play):
+    assert not copying_loops(play, 120, "").score.load.overruns
+
+
+@pytest.mark.parametrize(("targets", "silent"), [(12, ""), (120, ""), (12, "pe")])
+def test_only_the_first_probes_go_deep_into_a_loop_that_copies_packets(play, targets, silent):
+    played = copying_loops(play, targets, silent)
     assert set(played.failures()) <= {"overruns"}
     assert played.score.load.drops < 200
     assert not played.counters.tallies["later_drops"].any()

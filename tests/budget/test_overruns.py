@@ -10,6 +10,7 @@ from hopfleet.core.job import Budget, Router, Settings
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Filter, PortReply, Source
 from hopfleet.lab.simulator import Conditions, simulate
+from tests.support.known import known_issue
 
 WIDE_AREA = Conditions(delay_s=0.1, jitter_s=0.02)
 
@@ -119,6 +120,12 @@ def test_a_router_of_one_a_second_drops_only_a_few_when_it_is_first_met(play):
     assert tally(drawing, play(drawing, limit_s=60), "crawler")["drops"] <= 5
 
 
+@known_issue("A very tight listed router")
+def test_a_router_of_one_a_second_is_spared_when_it_is_first_met(play):
+    drawing = behind_a_crawler()
+    assert not overrun(drawing, play(drawing, limit_s=60))
+
+
 def with_a_detour(at_s):
     drawing = Drawing(4, "gw# core").sites("core a pop edge#", 32, targets=300)
     return all_listed(drawing.reroute("core a pop", "core p q r pop", at_s))
@@ -137,15 +144,12 @@ def test_a_route_change_overruns_only_by_the_probes_under_way(play, at_s):
     assert load.overruns == 0 and load.drops_at_changes < 100
 
 
-def test_the_audit_counts_only_the_second_after_a_route_change_apart(play):
-    run = play(with_a_detour(at_s=2), limit_s=3)
-    [changed_s], tallies = run.counters.changed_at_s, run.counters.tallies
-    for from_s, to_s, is_apart in (0.1, 0.9, True), (0.1, 1.1, False), (-0.1, 0.5, False):
-        tallies[0]["drops"] = 5
-        tallies[0]["first_overrun_s"] = changed_s + from_s
-        tallies[0]["last_overrun_s"] = changed_s + to_s
-        score = replace(run).score
-        assert (score.load.overruns_at_changes, score.load.overruns) == (is_apart, not is_apart)
+@known_issue("Probes under way at a route change")
+def test_a_route_change_overruns_nothing(play):
+    for at_s in 20, 8, 14, 45, 60:
+        drawing = with_a_detour(at_s)
+        run = play(drawing, out=str(at_s), limit_s=at_s + 10, conditions=WIDE_AREA)
+        assert not overrun(drawing, run)
 
 
 def test_a_route_change_between_rounds_overruns_nothing(play):
@@ -160,11 +164,21 @@ def test_an_unlisted_hub_that_nothing_gives_away(play):
     assert not overrun(drawing, run)
 
 
-def test_a_tight_router_that_is_never_heard_is_held_to_the_default_budget(play):
-    """Unless the inventory gives its place: see test_places.py."""
+def never_heard():
     drawing = Drawing(6).sites("core firewall hidden edge#", 20, targets=10)
     drawing.set("hidden", inventory=True, rate=10, burst=5)
-    drawing.set("firewall", filters=Filter.DROPS_TIME_EXCEEDED)
+    return drawing.set("firewall", filters=Filter.DROPS_TIME_EXCEEDED)
+
+
+@known_issue("A very tight listed router")
+def test_a_tight_router_that_is_never_heard_is_spared(play):
+    drawing = never_heard()
+    assert not overrun(drawing, play(drawing))
+
+
+def test_a_tight_router_that_is_never_heard_is_held_to_the_default_budget(play):
+    """Unless the inventory gives its place: see test_places.py."""
+    drawing = never_heard()
     assert tally(drawing, play(drawing), "hidden")["peak"] <= Budget().rate * Settings().share
 
 

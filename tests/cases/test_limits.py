@@ -1,16 +1,31 @@
 """Routers whose limits are tighter than configured, or easy to miss."""
 
+from itertools import product
+
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Fragments
-from tests.cases.shapes import seeded_shapes, shapes
+from tests.cases.shapes import SEEDS, seeded_shapes, shapes
+from tests.support.known import known_issue
 
 AS_OLD_LINUX = {"rate": 1, "burst": 6, "per_source": True}
 A_TENTH = {"rate": 10, "burst": 5}
 
 
+def tight_edges(limit, seed=0):
+    return Drawing(seed=seed).sites("core agg# edge#", 6, targets=40).set("edge#", **limit)
+
+
 @seeded_shapes(for_each_source=AS_OLD_LINUX, for_all=A_TENTH)
 def test_unlisted_edges_are_tight(judge, shape, seed):
-    judge(Drawing(seed=seed).sites("core agg# edge#", 6, targets=40).set("edge#", **shape))
+    judge(tight_edges(shape, seed))
+
+
+@known_issue("Unlisted tight routers")
+def test_a_tight_limit_is_kept_once_it_has_shown(play):
+    for seed, limit in product(range(SEEDS), (AS_OLD_LINUX, A_TENTH)):
+        cold = play(drawing := tight_edges(limit, seed))
+        assert not cold.score.load.overruns
+        assert not play(drawing, previous_map=cold.run.map_dir).score.load.overruns
 
 
 @seeded_shapes(whole_path="core agg# edge#", also_upstream="up# core agg#")
@@ -55,7 +70,7 @@ def test_hub_with_a_shared_fragment_counter(judge, shape):
 
 @shapes(for_all=A_TENTH, for_each_source=AS_OLD_LINUX)
 def test_tight_limits_are_remembered(judge, play, shape):
-    drawing = Drawing().sites("core agg# edge#", 6, targets=40).set("edge#", **shape)
+    drawing = tight_edges(shape)
 
     def also(result):
         warm = play(drawing, previous_map=result.run.map_dir).score

@@ -11,6 +11,7 @@ import pytest
 from hopfleet.coordinator import copies, loading
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Standing
+from tests.support.known import known_issue
 from tests.support.loaders import FILES, NAMES, TOML, Loaders
 
 P, Q = "3fff:1::/32", "3fff:2::/32"
@@ -353,7 +354,18 @@ def test_an_upgrade_halts_a_round_only_for_a_stricter_edit(fleet, names, file, t
 
 @pytest.mark.parametrize("files_on", ["c", NAMES])
 def test_disks_that_went_back_unseen_lose_no_block_of_an_absent_replica(new_fleet, files_on):
-    (fleet := new_fleet(files_on)).start()
+    go_back_past_a_block(fleet := new_fleet(files_on))
+    assert fleet.state.unchecked or (files_on == NAMES and fleet.agent_blocks(P))
+
+
+@known_issue("A restore can forget a block")
+def test_disks_that_went_back_unseen_wait_for_the_replica_with_the_block(new_fleet):
+    go_back_past_a_block(fleet := new_fleet(NAMES))
+    assert fleet.state.unchecked or fleet.blocks(P)
+
+
+def go_back_past_a_block(fleet):
+    fleet.start()
     jobs, state = fleet.backup()
     fleet.block("c", P)
     fleet.reload()
@@ -361,7 +373,6 @@ def test_disks_that_went_back_unseen_lose_no_block_of_an_absent_replica(new_flee
     fleet.down = {"c"}
     with suppress(InputError):
         fleet.resume()
-    assert fleet.state.unchecked or (files_on == NAMES and fleet.agent_blocks(P))
 
 
 def test_a_rounds_start_does_not_pass_the_wait_for_the_only_files(new_fleet):

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from hopfleet.core.errors import InputError
+from tests.support.known import known_issue
 from tests.support.loaders import Loaders
 
 BLOCKED = "3fff:f::/32"
@@ -71,7 +72,10 @@ def test_a_copy_that_is_only_looser_holds_up_nothing(fleet):
     assert fleet.resume().source is None and fleet.blocks("3fff:1::/32")
 
 
-def test_disks_that_went_back_unseen_keep_the_block_too(fleet):
+@pytest.mark.parametrize(
+    "at_replicas", [False, pytest.param(True, marks=known_issue("A restore can forget a block"))]
+)
+def test_disks_that_went_back_unseen_keep_the_block_too(fleet, at_replicas):
     fleet.edit("a", *LIFTS["block"])
     fleet.reload()
     assert not fleet.agent_blocks(BLOCKED)
@@ -81,3 +85,5 @@ def test_disks_that_went_back_unseen_keep_the_block_too(fleet):
     with suppress(InputError):
         fleet.resume()
     assert fleet.agent_blocks(BLOCKED)
+    if at_replicas:
+        assert fleet.state.unchecked or fleet.blocks(BLOCKED)

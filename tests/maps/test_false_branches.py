@@ -10,6 +10,7 @@ from hopfleet.core.probes import PORT_UNREACHABLE, Outcome
 from hopfleet.maps.arrays import packed
 from hopfleet.maps.paths import routes
 from tests.maps.test_branches import infer, measure, one_budget, one_router
+from tests.support.known import known_issue
 from tests.support.maps import Sketch, ip, path_of
 
 REFUSAL = {"purpose": Purpose.ALIAS, "outcome": Outcome.UNREACHABLE, "code": PORT_UNREACHABLE}
@@ -189,12 +190,15 @@ def test_two_routers_stay_apart_that_share_only_an_address_on_a_lan(sketch, tmp_
     assert path_of(sketch.build(tmp_path), 1, 0) == "11 2 30|31|32 40|41 45"
 
 
-def test_the_budgets_guess_alone_cuts_no_path(sketch, tmp_path):
-    """It often joins routers that follow one another. A planner measures the step from 60."""
+@pytest.mark.parametrize(
+    "path", ["1 60 5 61", pytest.param("1 60", marks=known_issue("A path turns back"))]
+)
+def test_a_path_that_passes_its_last_hop_by_another_address(sketch, tmp_path, path):
+    """Only the budget's guess joins the two, and that often joins routers in a row."""
     sketch.route(0, 0, [1, 60, 5, 4])
     graft(sketch, 1, 0, [5, 61])
     sketch.add("identities", 61, 60)
-    assert path_of(sketch.build(tmp_path), 0, 1) == "1 60 5 61"
+    assert path_of(sketch.build(tmp_path), 0, 1) == path
 
 
 @pytest.mark.parametrize("is_egress", [False, True])

@@ -9,6 +9,7 @@ from hopfleet.lab.emulator.profiles import Profile
 from hopfleet.lab.emulator.tables import Fate, Filter, Hashed, PortReply, Quirk, Source
 from hopfleet.topology.ends import Basis
 from tests.support.census import Count
+from tests.support.known import known_issue
 from tests.support.scripted import Round
 
 SEEDS = range(6)
@@ -91,6 +92,16 @@ def test_a_hidden_ingress_that_gives_a_plain_loops_packets_names_both_readings(g
         basis, routers = count.claim(prefix)
         assert basis in (Basis.LIKELY, Basis.AMBIGUOUS)
         assert count.network.prefixes["router"][prefix] in routers
+
+
+@known_issue("A loop that reads in two ways")
+@pytest.mark.parametrize(
+    ("guard", "hidden", "hiding"),
+    [("core", "agg#", SILENT), ("up#", "agg#", EGRESS), ("up#", "edge#", LOOPBACK)],
+)
+def test_every_loop_is_read_where_routers_cannot_be_probed(guard, hidden, hiding):
+    count = Count(lone_loops().set(hidden, **hiding).set(guard, filters=Filter.GUARDS).network())
+    assert not count.wrong() and not count.unfinished()
 
 
 def test_plain_loops_are_read_where_routers_cannot_be_probed():

@@ -18,6 +18,7 @@ from hopfleet.maps.reader import Map
 from hopfleet.planner import allowance
 from hopfleet.shard.shard import Shard
 from tests.planner.test_path_ends import play
+from tests.support.known import known_issue
 
 VANTAGES = range(6)
 seeds = pytest.mark.parametrize("seed", range(3))
@@ -133,6 +134,16 @@ def test_each_prefix_lists_only_its_own_of_overlapping_last_hops(tmp_path, seed)
     result = play(drawing.set("wall#", silent=True), tmp_path, seed, one_origin=True)
     for vantage, (prefix, end) in product(range(4), enumerate(ends)):
         assert {*result.path(vantage, prefix).split()[-1].split("|")} <= {*end.split("|")}
+
+
+@known_issue("A prefix that differs for few vantages")
+def test_a_prefix_that_differs_for_one_vantage_is_told_apart(tmp_path, monkeypatch):
+    monkeypatch.setattr(allowance, "BLOCK_PROBES", 0)  # as in a large origin
+    for seed in range(10):
+        drawing = Drawing(6, "gw# up#", seed)
+        ways = announce(drawing, "wall0", 60, east)
+        ways += announce(drawing, "wall1", 1, lambda v: east(v).replace("t3 c1 e1", "x y z"))
+        assert wrong_pairs(drawing, ways, tmp_path / str(seed), seed) == []
 
 
 @seeds

@@ -9,6 +9,7 @@ from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Filter
 from tests.planner.test_census import count_right, findings
 from tests.support.census import Count
+from tests.support.known import known_issue
 
 SEEDS = range(6)
 
@@ -45,6 +46,11 @@ def test_a_last_hop_that_is_every_vantages_first_router(seed):
     count = Count(generate(TINY, seed), seed=seed)
     assert not count.wrong()
     assert not count.unfinished()
+
+
+@known_issue("A last hop on every way that ignores probes")
+def test_a_last_hop_on_every_way_is_found_though_it_ignores_probes():
+    count_right(Drawing(access="gw# up# tr# edge").sites("tr0 edge", 4, fates=[Fate.DARK]))
 
 
 def test_dark_targets_that_all_lie_behind_one_router_which_ignores_probes():

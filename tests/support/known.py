@@ -4,3 +4,8 @@ import pytest
 def known_issue(title):
     """Marks a test that shows one of the README's known issues."""
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"known issue: {title}")
+
+
+def bounded(title, today):
+    """Runs a test with `most` mistakes allowed: today's bound, and none as a known issue."""
+    return pytest.mark.parametrize("most", [today, pytest.param(0, marks=known_issue(title))])
