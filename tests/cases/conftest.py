@@ -51,11 +51,11 @@ def _excused_drops(item):
 
 
 @contextmanager
-def _cpu_limit():
+def _cpu_limit(seconds):
     """Yields what starts it anew."""
 
     def renew(*_):
-        signal.setitimer(signal.ITIMER_PROF, CPU_LIMIT_S)
+        signal.setitimer(signal.ITIMER_PROF, seconds)
 
     before = signal.signal(signal.SIGPROF, lambda *_: pytest.fail("the round spins"))
     renew()
@@ -70,10 +70,10 @@ def _cpu_limit():
 def play(tmp_path_factory):
     """Runs a round on a drawing."""
 
-    def run(drawing, **options):
+    def run(drawing, cpu_limit_s=CPU_LIMIT_S, **options):
         network, out = drawing.network(), tmp_path_factory.mktemp("map")
         options |= {"limit_s": LIMIT_S, "seed": network.seed}
-        with _cpu_limit() as renew:
+        with _cpu_limit(cpu_limit_s) as renew:
             options |= {"progress": renew, "progress_every_s": 1}
             return Round(network, network.job(), out, drawing.names, **options)
 
