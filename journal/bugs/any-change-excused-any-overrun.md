@@ -6,7 +6,7 @@
 
 **Cause.** The emulator did not know which probes a change had moved.
 
-**Fix.** After a change, it keeps tables that lag by a second, walks each probe through both, and notes those that end elsewhere. A diverted probe can take one token and add one to a second's count. So an overrun is set apart only if diverted probes came just before it, and were at least as many as the excess. Listed routers, unlisted tight ones and the rest each have a gate.
+**Fix.** After a change, it keeps tables that lag by a second, walks each probe through both, and notes those that end elsewhere. A diverted probe can take one token and add one to a second's count. So an overrun is set apart only if diverted probes came just before it, and were at least as many as the excess. Beside the gate for all overruns, one counts listed routers, and one all but unlisted tight ones.
 
 A second bucket for each router, fed only with probes that were not diverted, would be exact. It would double the emulator's work for every probe, and full-size rounds have already been void for its lag.
 

@@ -238,7 +238,7 @@ def test_overruns_tell_known_routers_from_new_ones(perfect):
         routers.probe(0, Method.UDP, NETWORK.target(0), 1, 0, 1, 0.0)
     result = score(perfect, routers)
     assert (result.load.overruns, result.load.overruns_known) == (1, 0)
-    assert result.failures() == ["overruns"]
+    assert result.failures() == ["overruns", "overruns of configured budgets"]
     assert score(perfect, routers, previous=perfect).load.overruns_known == 1
     for _ in range(11):
         routers.probe(0, Method.UDP, NETWORK.target(0), 1, 0, 1, 60.0)
@@ -253,7 +253,9 @@ def test_overruns_tell_listed_routers_from_others(perfect):
         routers = Routers(network)
         for _ in range(11):
             routers.probe(0, Method.UDP, NETWORK.target(0), 1, 0, 1, 0.0)
-        load = audit(network, perfect, routers.counters()).load
+        result = audit(network, perfect, routers.counters())
+        assert ("overruns of listed routers" in result.failures()) == is_listed
+        load = result.load
         figures.append((load.overruns, load.overruns_listed))
     assert figures == [(1, 0), (1, 1)]
 
@@ -272,6 +274,7 @@ def test_drops_at_a_tight_router_count_apart_only_while_a_first_round_learns(per
     assert load_after_a_burst(0) == (0, 2)
     assert load_after_a_burst(1, previous=perfect) == (1, 0)
     assert load_after_a_burst(6) == (1, 4)
+    assert score(perfect, routers, network).failures() == ["overruns"]
 
 
 def test_echo_requests_are_held_to_the_rate(perfect):

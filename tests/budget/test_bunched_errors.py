@@ -80,7 +80,7 @@ def test_a_loop_that_copies_packets_overruns_nothing(play):
 @pytest.mark.parametrize(("targets", "silent"), [(12, ""), (120, ""), (12, "pe")])
 def test_only_the_first_probes_go_deep_into_a_loop_that_copies_packets(play, targets, silent):
     played = copying_loops(play, targets, silent)
-    assert set(played.failures()) <= {"overruns"}
+    assert set(played.failures()) <= {"overruns", "overruns of configured budgets"}
     assert played.score.load.drops < 200
     assert not played.counters.tallies["later_drops"].any()
 

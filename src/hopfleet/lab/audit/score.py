@@ -150,9 +150,9 @@ class Score(msgspec.Struct):
         least_accuracy = LEAST_ON_REAL_GRAPHS if self.real_graphs else LEAST_PATH_ACCURACY
         gates = {
             "the emulator fell behind, so the run is void": not self.load.void,
-            "overruns": self.load.overruns == self.load.overruns_tight,
+            "overruns": self.load.overruns == 0,
+            "overruns of configured budgets": self.load.overruns == self.load.overruns_tight,
             "overruns of listed routers": self.load.overruns_listed == 0,
-            "overruns of unlisted tight routers": self.load.overruns_tight == 0,
             "Echo Requests": self.load.echo_overruns == 0,
             "targets accounted for": self.targets.accounted.share == 1,
             "last hops": self.targets.last_hops.share >= LEAST_LAST_HOPS,
