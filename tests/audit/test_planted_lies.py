@@ -126,7 +126,7 @@ def test_one_false_silence(forgery):
 
 def test_one_placed_silence_with_no_right_hop_after_it(forgery):
     forgery.one_hop(7, addresses=(), evidence="silent", placed=True)
-    assert forgery.failures() == ["false silent hops"]
+    assert forgery.failures() == ["false placed silences"]
 
 
 def test_one_path_that_mixes_the_states_around_a_failure(forgery):

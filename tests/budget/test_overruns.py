@@ -114,13 +114,6 @@ def test_a_router_of_one_a_second_is_spared_once_it_has_been_met(play):
     assert crawler["requests"] > 20 and crawler["later_drops"] == 0
 
 
-def test_a_router_of_one_a_second_drops_only_a_few_when_it_is_first_met(play):
-    """Unless the inventory gives its place: see test_places.py."""
-    drawing = behind_a_crawler()
-    assert tally(drawing, play(drawing, limit_s=60), "crawler")["drops"] <= 5
-
-
-@known_issue("A very tight listed router")
 def test_a_router_of_one_a_second_is_spared_when_it_is_first_met(play):
     drawing = behind_a_crawler()
     assert not overrun(drawing, play(drawing, limit_s=60))

@@ -6,7 +6,7 @@ from hopfleet.lab.emulator.tables import Fate, Quirk
 from hopfleet.lab.simulator import simulate
 from hopfleet.maps.limits import read_limits
 from tests.budget.test_overruns import tally
-from tests.support.known import bounded
+from tests.support.known import known_issue
 
 MIXED = [Fate.UNREACHABLE, Fate.DARK, Fate.LATE_UNREACHABLE, Fate.DARK, Fate.ANSWERS]
 
@@ -31,15 +31,22 @@ def test_last_hops_with_linuxs_default_limit(tmp_path):
     assert run.score.load.tight_drops.share < 0.02
 
 
-@bounded("A very tight listed router", today=5)
-def test_a_frail_router_in_mid_path_that_the_last_map_has_met(tmp_path, most):
+def drops_at_a_frail_router(tmp_path, seed=0):
     def drawn():
-        drawing = Drawing(6).sites("core a# b# edge#", 8, targets=30)
+        drawing = Drawing(6, seed=seed).sites("core a# b# edge#", 8, targets=30)
         return drawing.sites("core x crawler y#", 30, targets=2, fates=[Fate.DARK])
 
     drawing = drawn().set("crawler", inventory=True, rate=1, burst=1)
-    run = two_rounds(tmp_path, drawn(), drawing, limit_s=60)
-    assert tally(drawing, run, "crawler")["drops"] <= most
+    return tally(drawing, two_rounds(tmp_path, drawn(), drawing, limit_s=60), "crawler")["drops"]
+
+
+def test_a_frail_router_in_mid_path_that_the_last_map_has_met(tmp_path):
+    assert drops_at_a_frail_router(tmp_path) <= 5
+
+
+@known_issue("A very tight listed router")
+def test_a_frail_router_that_the_last_map_has_met_drops_nothing(tmp_path):
+    assert not any(drops_at_a_frail_router(tmp_path / str(seed), seed) for seed in range(20))
 
 
 def test_a_tight_router_that_answers_as_the_target_like_a_fast_one(tmp_path):

@@ -29,6 +29,7 @@ class Verdict(NamedTuple):
     detail: str
     false_silent: int
     misplaced_silent: int
+    false_placed: int
     branches_listed: int
     branches: int
 
@@ -64,6 +65,8 @@ def audit_paths(
             examples.add("paths that mix states", _example(route, verdict))
         if verdict.false_silent:
             examples.add("false silent hops in paths", _example(route, verdict))
+        if verdict.false_placed:
+            examples.add("false placed silences", _example(route, verdict))
         examined[pair] = verdict
         return verdict
 
@@ -102,6 +105,7 @@ def audit_paths(
         unknown=sum(v.mistake == UNKNOWN for v in verdicts),
         mixed=sum(v.mistake == MIXED for v in examined.values()),
         false_silent=sum(v.false_silent for v in examined.values()),
+        false_placed=sum(v.false_placed for v in examined.values()),
         false_measured=false_measured(map_, history, measured, examples),
         misplaced_silent=sum(v.misplaced_silent for v in verdicts),
     )
@@ -199,7 +203,7 @@ def judge(
     mistake, detail = _first_mistake(layers, shown, hops, listed)
 
     # A silent hop in a wrongly inferred path is that path's mistake. It counts as false when it was
-    # measured or placed, or when the hops on both sides show that the path is at the right place.
+    # measured, or when the hops on both sides show that the path is at the right place.
     placed = [n < len(true) and bool(addresses & true[n]) for n, addresses in enumerate(listed)]
     untrue = [
         n
@@ -207,14 +211,13 @@ def judge(
         if hop.evidence == "silent" and (n >= len(true) or None not in true[n])
     ]
     false_silent = sum(
-        bool(hops[n].met or hops[n].placed)
-        or (n < len(true) and n + 1 in unanswered)
-        or _is_flanked(n, hops, placed)
+        hops[n].met or (n < len(true) and n + 1 in unanswered) or _is_flanked(n, hops, placed)
         for n in untrue
     )
     found = sum(len(ours & theirs) for ours, theirs in zip(listed, true, strict=False))
     branches = sum(len(addresses - {None}) for addresses in true)
-    return Verdict(mistake, detail, false_silent, len(untrue) - false_silent, found, branches)
+    silences = false_silent, len(untrue) - false_silent, sum(bool(hops[n].placed) for n in untrue)
+    return Verdict(mistake, detail, *silences, found, branches)
 
 
 def _is_flanked(n: int, hops: Sequence[Hop], placed: list[bool]) -> bool:

@@ -90,6 +90,7 @@ class Paths(msgspec.Struct):
     traceroutes_held: Ratio
     unknown: int  # wrong paths that admit it: all but their unknown hops are right
     false_silent: int
+    false_placed: int  # untrue silences that are called `placed`
     false_measured: int  # addresses
     misplaced_silent: int  # in paths that were inferred wrongly; they count against accuracy
     mixed: int = 0  # wrong paths with addresses from both before and after a change
@@ -162,6 +163,7 @@ class Score(msgspec.Struct):
             "false links": self.links.false == 0,
             "unseen links": self.links.unseen == 0,
             "false silent hops": self.false_silent_hops == 0,
+            "false placed silences": self.paths.false_placed == 0,
             "false measured hops": self.paths.false_measured == 0,
             "path accuracy": self.paths.accuracy.share >= least_accuracy,
             "paths that mix states": self.paths.mixed == 0,
@@ -207,6 +209,7 @@ class Score(msgspec.Struct):
             "doubtful links": f"{links.doubtful:,}",
             "false silent hops": f"{self.false_silent_hops:,}",
             "  in wrong paths, apart": f"{paths.misplaced_silent:,}",
+            "false placed silences": f"{paths.false_placed:,}",
             "false measured hops": f"{paths.false_measured:,}",
             "path accuracy": paths.accuracy,
             "  engineered prefixes": paths.engineered,
