@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from hopfleet.store import Fenced, KeptMaps, Lost, disk, files
+from hopfleet.store import Fenced, KeptMaps, Lost, disk, files, shelf
 from hopfleet.store.shelf import Shelf
 from tests.support.known import known_issue
 from tests.support.maps import Sketch
@@ -103,6 +103,20 @@ async def test_an_unreadable_sector_is_mended_like_any_damage(cluster, monkeypat
         await cluster.start()
     assert numbers(await asyncio.wait_for(cluster.client(beside=0).read(1), 60)) == [7]
     await asyncio.wait_for(cluster.settle(), 60)
+
+
+@pytest.mark.parametrize("decayed", [0, 1])
+async def test_a_copy_that_decayed_unseen_holds_up_no_replacement(cluster, monkeypatch, decayed):
+    monkeypatch.setattr(shelf, "_states", lambda *_: [])
+    await (await cluster.start()).client().publish(1, 1, cluster.built("a"), epoch=1)
+    await asyncio.sleep(10)
+    flip_bit(part := next(cluster.directory(decayed).glob("bundles/*/content/hops/part")), 0)
+    cluster.crash(2)
+    cluster.wipe(2)
+    cluster.switch.delays_s[frozenset({"r2", f"r{1 - decayed}"})] = 0.01
+    await cluster.start(2)
+    await asyncio.sleep(30)
+    assert cluster.serving(2) and part.read_text() == "a"
 
 
 @pytest.mark.parametrize("is_successor", [False, True])

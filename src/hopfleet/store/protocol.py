@@ -132,6 +132,8 @@ SPREAD = Method("store.spread", Record, Receipt, callers=PLANNERS, max_bytes=_MA
 FETCH = Method("store.fetch", Wanted, list[bytes], callers=_READERS, max_bytes=_MAX_MESSAGE_BYTES)
 READ_INDEX = Method("store.read_index", Bundle, Index, callers=_READERS)
 READ_CHUNK = Method("store.read_chunk", Place, bytes, callers=_READERS)
+# What the caller has read of a bundle was damaged. Decay leaves a file's times alone.
+DOUBT = Method("store.doubt", Bundle, Index, callers=_READERS)
 # A whole small file, checked by itself and not with the rest of its bundle.
 READ_FILE = Method("store.read_file", Place, bytes, callers=PLANNERS, max_bytes=_MAX_MESSAGE_BYTES)
 REMNANTS = Method("store.remnants", Bundle, list[Remnant], callers=PLANNERS)

@@ -74,6 +74,7 @@ class StoreServer:
         handle(protocol.FETCH, Disk.read)
         handle(protocol.READ_INDEX, lambda disk, bundle: to_thread(disk.shelf.verify, bundle))
         handle(protocol.READ_CHUNK, lambda disk, place: to_thread(disk.shelf.read, place))
+        handle(protocol.DOUBT, lambda disk, it: to_thread(disk.shelf.verify, it, thoroughly=True))
         handle(protocol.READ_FILE, lambda disk, place: to_thread(disk.shelf.read_file, place))
         handle(protocol.REMNANTS, lambda disk, bundle: to_thread(disk.shelf.remnants, bundle))
         handle(protocol.READ_REMNANT, lambda disk, at: to_thread(disk.shelf.read_remnant, *at))
@@ -306,8 +307,7 @@ class StoreServer:
             if copies_elsewhere <= len(self._addresses) // 2:
                 with suppress(FileNotFoundError):
                     await to_thread(disk.shelf.verify, bundle)
-        for peer, holdings in heard.items():
-            await copy_missing(peer, holdings, disk)
+        await copy_from_all(heard, disk)
         self._incarnation, disk.stopped_cleanly, self._is_new = incarnation, False, False
         log.info("caught up, as incarnation %d", incarnation)
 
@@ -333,10 +333,22 @@ async def take_published(peer: Client, holdings: Holdings, disk: Disk) -> None:
     holdings.bundles = {
         each for each in holdings.bundles if each.kind != MAP or each.number in disk.marks.maps
     }
-    await copy_missing(peer, holdings, disk)
+    await _copy_missing(peer, holdings, disk)
 
 
-async def copy_missing(peer: Client, holdings: Holdings, disk: Disk) -> None:
+async def copy_from_all(heard: Mapping[Client, Holdings], disk: Disk) -> None:
+    """Every one has its turn before a failure is raised, since the next may have a sound copy."""
+    failures = []
+    for peer, holdings in heard.items():
+        try:
+            await _copy_missing(peer, holdings, disk)
+        except PASSING as error:
+            failures.append(error)
+    if failures:
+        raise failures[0]
+
+
+async def _copy_missing(peer: Client, holdings: Holdings, disk: Disk) -> None:
     bundles = sorted(holdings.bundles - disk.shelf.bundles())
     queue: Iterable[Bundle | Segment] = itertools.chain(bundles, holdings.segments)
 

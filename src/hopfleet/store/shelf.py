@@ -96,7 +96,11 @@ class Shelf:
     def read(self, place: Place) -> bytes:
         path = self.content(place.bundle) / place.path
         with files.pinned(self.folder(place.bundle)), durable.opened(path) as descriptor:
-            return os.pread(descriptor, CHUNK_BYTES, place.offset)
+            try:
+                return os.pread(descriptor, CHUNK_BYTES, place.offset)
+            except OSError:
+                self.verify(place.bundle, thoroughly=True)
+                raise
 
     def read_file(self, place: Place) -> bytes:
         index = _read_index(self.folder(place.bundle), place.bundle)

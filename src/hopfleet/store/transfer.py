@@ -12,11 +12,12 @@ from collections.abc import (
     Iterable,
     Iterator,
 )
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from typing import Any, TypeVar
 
-from hopfleet.net import Client
+from hopfleet.net import Client, RpcError
 from hopfleet.store import protocol
+from hopfleet.store.errors import Corrupt
 from hopfleet.store.marks import Bundle, Segment
 from hopfleet.store.protocol import (
     INSTALL_S,
@@ -50,7 +51,19 @@ async def fetch(
 
 async def download(source: Client, bundle: Bundle, shelf: Shelf) -> None:
     offer = Offer(bundle, await source.call(protocol.READ_INDEX, bundle, TRANSFER_S))
-    await _take(offer, shelf, lambda place: source.call(protocol.READ_CHUNK, place, TRANSFER_S))
+    await _take_from(source, bundle, offer, shelf)
+
+
+async def _take_from(source: Client, whole: Bundle, offer: Offer, shelf: Shelf) -> None:
+    def read(place: Place) -> Awaitable[bytes]:
+        return source.call(protocol.READ_CHUNK, Place(whole, place.path, place.offset), TRANSFER_S)
+
+    try:
+        await _take(offer, shelf, read)
+    except Corrupt:
+        with suppress(RpcError):
+            await source.call(protocol.DOUBT, whole)
+        raise
 
 
 async def download_part(
@@ -61,11 +74,7 @@ async def download_part(
     folders = [name for name in whole.folders if only(name)]
     index = Index(folders, {name: file for name, file in whole.held.items() if only(name)})
     offer = Offer(bundle._replace(digest=digest_of(index)), index)
-
-    def read(place: Place) -> Awaitable[bytes]:
-        return source.call(protocol.READ_CHUNK, Place(bundle, place.path, place.offset), TRANSFER_S)
-
-    await _take(offer, shelf, read)
+    await _take_from(source, bundle, offer, shelf)
     return offer.bundle
 
 
