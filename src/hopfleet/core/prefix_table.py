@@ -65,6 +65,9 @@ class PrefixTable:
             rows[chunk] = self._try_each_length(_octets(wanted[chunk]))
         return rows
 
+    def lengths(self, rows: Rows) -> NDArray[np.uint8]:
+        return _octets(self._keys[rows])[:, 16]
+
     def within(self, prefix: Prefix) -> Rows:
         """The rows of the prefix itself and of all that are more specific."""
         last = int.from_bytes(prefix.network) | (1 << 128 - prefix.length) - 1

@@ -10,6 +10,8 @@ from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, in_threads, octets
 from hopfleet.maps.inference.walk import chunks
 
+SHORTEST_ROUTE = 16  # no network holds more, so a shorter one is a default route by another name
+
 
 class Announcements:
     """By longest match in the round's routing table, or else among its targets. 0 is unknown."""
@@ -46,5 +48,7 @@ class Announcements:
 def _filled(asns: Array, keys: Array, table: PrefixTable, origins: Array) -> Array:
     unknown = np.flatnonzero(asns == 0)
     rows = table.longest(keys[unknown])
-    asns[unknown[rows != NONE]] = origins[rows[rows != NONE]]
+    found = np.flatnonzero(rows != NONE)
+    found = found[table.lengths(rows[found]) >= SHORTEST_ROUTE]
+    asns[unknown[found]] = origins[rows[found]]
     return asns
