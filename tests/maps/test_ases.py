@@ -167,3 +167,34 @@ def test_all_counts_by_as_agree_with_crossing(emulated, monkeypatch):
     sampled = autonomous_system(map_, busiest.asn)
     assert not sampled.exact and sampled.pairs == pytest.approx(busiest.pairs, rel=0.15)
     assert autonomous_system(map_, busiest.asn, exact=True) == busiest
+
+
+def announced(directory, table, *paths):
+    """Only the table knows the targets' ASes, which are 11, 12 and so on."""
+    routes = [f"{at(c)}/48 {n}" for c, n in table.items() if "/" not in c]
+    routes += [f"{c} {n}" for c, n in table.items() if "/" in c]
+    routes += [f"{prefix(n)} {11 + n}" for n in range(len(paths))]
+    (directory / "origins").write_text("\n".join(routes) + "\n")
+    sketch = Sketch(len(paths), vantages=1)
+    sketch.job = replace(sketch.job, origins=read_origins(directory / "origins"))
+    for number, path in enumerate(paths):
+        sketch.route(0, number, [None if each == "*" else at(each) for each in path.split()])
+    map_ = sketch.build(directory / "map")
+    return map_, [detailed_route(map_, "v0", prefix(n)) for n in range(len(paths))]
+
+
+def test_an_exchange_that_announces_its_lan_is_no_transit(tmp_path):
+    paths = "a1 a2 b1 b2 e1 c1 c2", "a1 a2 b1 b2 e2 d1 d2", "a1 a2 b1 * e3 f1 f2"
+    table = {"a": 1, "b": 2, "e": 9, "c": 11, "d": 12, "f": 13}
+    map_, routes = announced(tmp_path, table, *paths)
+    assert [route.as_path for route in routes] == [[1, 2, n] for n in (11, 12, 13)]
+    assert {each.asn for each in autonomous_system(map_, 2).neighbours} == {1, 11, 12, 13}
+
+
+def test_a_leaked_short_route_owns_no_address(tmp_path):
+    _, (route,) = announced(tmp_path, {"a": 1, "c": 11, "2000::/6": 9}, "a1 a2 e1 e2 c1 c2")
+    assert (route.as_path, route.hops[2].interfaces[0].asn) == ([1, 11], None)
+
+
+def test_a_targets_origin_may_come_from_the_routing_table(tmp_path):
+    assert announced(tmp_path, {}, "a1 a2")[1][0].asn == 11

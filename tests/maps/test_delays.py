@@ -1,10 +1,14 @@
 """Links' delays."""
 
+from dataclasses import replace
+
 import pyarrow.parquet as pq
 import pytest
 
+from hopfleet.core.probes import Outcome
 from hopfleet.maps import questions, render
 from hopfleet.maps.explain import detailed_route
+from hopfleet.maps.index import Times
 from tests.support.maps import Sketch, ip, prefix, short
 
 
@@ -40,3 +44,35 @@ def test_the_nearest_vantages_decide_if_they_agree(tmp_path, times, expected):
 
 def test_a_far_end_that_answers_sooner_gives_none(tmp_path):
     assert delays(timed(Sketch(), 0, {1: 20, 2: 4}).build(tmp_path)) == {(1, 2): None}
+
+
+@pytest.mark.parametrize("slow", [{4: 87}, {3: 85, 4: 87}])
+def test_a_router_that_is_slow_to_answer_makes_no_slow_link(tmp_path, slow):
+    map_ = timed(Sketch(), 0, {1: 1, 2: 3, 3: 5, 4: 7, 5: 9, 6: 69, 7: 71} | slow).build(tmp_path)
+    assert [delays(map_)[router - 1, router] for router in slow] == [None] * len(slow)
+    assert detailed_route(map_, "v0", prefix(0)).slowest_hop == 6
+
+
+def test_a_tunnels_delay_is_given_to_none_of_its_links(tmp_path):
+    sketch = timed(Sketch(), 0, {1: 1, 2: 21, 3: 181, 4: 181, 5: 181})
+    for switch in 3, 4:
+        sketch.hop(0, 0, switch, switch, rtt_ms=181, mpls_labels=[24000 + switch])
+    map_ = sketch.build(tmp_path)
+    assert delays(map_) == {(1, 2): 10, (2, 3): None, (3, 4): None, (4, 5): None}
+    assert detailed_route(map_, "v0", prefix(0)).slowest_hop is None
+
+
+@pytest.mark.parametrize("is_older", [False, True])
+def test_a_hops_time_is_the_quickest_toward_any_prefix(tmp_path, is_older):
+    sketch = Sketch()
+    sketch.route(0, 0, [1, 2, 3])
+    for vantage in 1, 2:
+        sketch.approach(vantage, [1, 2])
+        sketch.add("crossings", 0, vantage, 2, 2)
+        sketch.hop(vantage, 0, 4, 3, outcome=Outcome.UNREACHABLE, code=3, rtt_ms=3128)
+    sketch.hop(1, 3, 3, 3, rtt_ms=126)
+    map_ = sketch.build(tmp_path)
+    if is_older:
+        map_.index = replace(map_.index, times=Times())
+    routes = (detailed_route(map_, name, prefix(0)) for name in ("v1", "v2"))
+    assert [route.hops[2].rtt_ms for route in routes] == [126, None]

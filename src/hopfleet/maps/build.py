@@ -20,7 +20,7 @@ from hopfleet.maps.building import compact, spines
 from hopfleet.maps.building.branching.learning import with_branches
 from hopfleet.maps.building.common_sources import CommonSources
 from hopfleet.maps.building.compact import AddressBook
-from hopfleet.maps.building.delays import find_delays
+from hopfleet.maps.building.delays import LabelSwitches, find_delays
 from hopfleet.maps.building.displacements import without_displaced
 from hopfleet.maps.building.estimate import estimate
 from hopfleet.maps.building.hops import Tally, find_witnesses, write_hops
@@ -48,6 +48,7 @@ from hopfleet.maps.limits import write_limits
 from hopfleet.maps.manifest import FORMAT, Manifest, new_id, write_manifest
 from hopfleet.maps.origins import Announcements
 from hopfleet.maps.spelling import prefix_column
+from hopfleet.maps.times import find_times
 from hopfleet.topology.ends import Basis
 
 MAX_THREADS = 16  # Arrow and numpy release the GIL
@@ -91,8 +92,11 @@ def build(
             book = AddressBook(found, selection.responders, job, pool)
             numbered = aside.map(book.columns, [found.pop(name) for name in NUMBERED_AHEAD])
             own, sources = OwnResults(found, job, book), CommonSources(found["aliases"])
+            switches = LabelSwitches(book)
             sources.hear(selection.read(selection.others))
-            tally = write_hops(out_dir, selection, book, labels, found, [own.hear, sources.hear])
+            tally = write_hops(
+                out_dir, selection, book, labels, found, [own.hear, sources.hear, switches.hear]
+            )
         found["aliases"] = sources.corroborated()
         seconds, sent = selection.seconds
         del selection, sources
@@ -112,7 +116,8 @@ def build(
 
         def write_draft(draft: ix.Index) -> dict[str, pa.Table]:
             ix.write_fleet(out_dir, job)
-            draft = replace(draft, delays=find_delays(draft, pool))
+            draft = replace(draft, delays=find_delays(draft, switches.heard, pool))
+            draft = replace(draft, times=find_times(draft.replies, draft.refusals))
             ix.write_index(out_dir, draft, pool)
             write_limits(out_dir, found["limits"])
             tables = _write_tables(out_dir, draft, book, labels, cancelled)

@@ -16,6 +16,7 @@ from hopfleet.maps.labels import ending_word, is_traced
 from hopfleet.maps.paths import Paths, hop_lists, infer, replies_of
 from hopfleet.maps.reader import Map
 from hopfleet.maps.sightings import link_key
+from hopfleet.maps.times import quickest
 
 MAX_LIKELY = 16  # the widest common balancers
 MAX_REASONS = 3
@@ -31,11 +32,10 @@ def detailed_route(map_: Map, vantage: str, target: str, explain: bool = False) 
     ids = np.concatenate([cells[cells >= 0], paths.branches])
     interfaces = {interface.address: interface for interface in map_.interfaces(ids)}
     support = _support(index, source, prefix, cells)
-    replies = index.replies
+    replies, times = index.replies, quickest(index, source, cells)
     details = []
     for hop, cell, likely in zip(hops, cells.tolist(), _likely(index, paths, cells), strict=True):
         rows = support[replies.address[support] == cell]
-        own = rows[replies.vantage(rows) == source]
         rows = rows[np.sort(first_rows(replies.key[rows]))]  # one for all flows of a pair and hop
         misses = []
         if explain and cell == SILENT:
@@ -47,7 +47,7 @@ def detailed_route(map_: Map, vantage: str, target: str, explain: bool = False) 
                 hop.evidence,
                 hop.met,
                 interfaces=[interfaces[address] for address in hop.addresses],
-                rtt_ms=round(float(replies.rtt_ms[own].min()), 3) if len(own) else None,
+                rtt_ms=times[hop.hop - 1],
                 likely=map_.texts(likely[:MAX_LIKELY]),
                 because=measurements(map_, rows[:MAX_REASONS]) if explain else [],
                 unanswered=misses,
@@ -82,23 +82,28 @@ def detailed_route(map_: Map, vantage: str, target: str, explain: bool = False) 
 
 
 def _add_delays(index: ix.Index, cells: Array, hops: list[DetailedHop]) -> int | None:
-    """Returns the hop that surely adds the most, be its delay known closely or not."""
-    links, delays, router, least_ms = index.links, index.delays, index.addresses.router, {}
+    """Returns the hop that surely adds the most, be its delay known closely or not. None does, if
+    a stretch of links that cannot be timed apart adds more."""
+    links, delays, router, bounds = index.links, index.delays, index.addresses.router, {}
     columns = np.flatnonzero((cells >= 0) & bool(len(delays.ms)))
     # A path may have entered a router by an interface that no flow took to its next link.
     aliases = np.flatnonzero(np.isin(router, router[cells[columns]])).astype(links.near.dtype)
     _, out = spans(links.near.searchsorted(aliases), links.near.searchsorted(aliases + 1))
     keys = link_key(router[links.near[out]], links.far[out], links.gap[out])
+    stretches_ms = [0.0]
     for before, column in pairwise(columns):
         rows = out[
             keys == link_key(router[cells[before]], cells[column], np.array(column - before - 1))
         ]
         if len(rows):
             hops[column].delay_ms = delays.known(rows[:1])["delay_ms"][0].as_py()
-            least_ms[int(column) + 1] = delays.ms[rows[0]] - delays.spread_ms[rows[0]]
-    return max(
-        (hop for hop in least_ms if least_ms[hop] > 0), key=least_ms.__getitem__, default=None
-    )
+            ms, spread_ms = delays.ms[rows[0]], delays.spread_ms[rows[0]]
+            is_timed = np.isfinite(spread_ms)
+            stretches_ms.append(0.0 if is_timed else stretches_ms.pop() + ms)
+            if ms > spread_ms:
+                bounds[int(column) + 1] = ms - spread_ms, ms
+    slowest = max(bounds, key=bounds.__getitem__, default=None)
+    return slowest if slowest and bounds[slowest][1] > max(stretches_ms) else None
 
 
 def _support(index: ix.Index, vantage: int, prefix: int, cells: Array) -> Array:

@@ -325,7 +325,8 @@ class Links:
 
 @dataclass(frozen=True)
 class Delays:
-    """By row of `Links`: one way, and how far off that may be."""
+    """By row of `Links`: one way, and how far off that may be. Where that is infinite, only the
+    sum along a path means anything."""
 
     ms: Array = field(default_factory=_no_rows)
     spread_ms: Array = field(default_factory=_no_rows)
@@ -337,6 +338,14 @@ class Delays:
         is_vague = spread > np.maximum(DELAY_WITHIN_MS, DELAY_WITHIN * ms)
         columns = {"delay_ms": ms, "delay_spread_ms": spread}
         return {n: pa.array(c.astype(float).round(1), mask=is_vague) for n, c in columns.items()}
+
+
+@dataclass(frozen=True)
+class Times:
+    """The quickest round trip from each vantage to each address."""
+
+    key: Array = field(default_factory=_no_rows)  # address, vantage
+    ms: Array = field(default_factory=_no_rows)
 
 
 @dataclass(frozen=True)
@@ -538,6 +547,7 @@ class Owners:
     origin: Array = field(default_factory=_no_rows)  # that announces it, or 0
     asn: Array = field(default_factory=_no_rows)  # that operates its router, or 0
     on_paths: Array = field(default_factory=_no_rows)  # the second if it is sure, or else the first
+    at_exchange: Array = field(default_factory=_no_rows)  # it is on a LAN there; a map may not say
 
 
 @dataclass(frozen=True, eq=False)
@@ -580,6 +590,7 @@ class Index:
     watched: Traces = field(default_factory=Traces)  # those, and the flows that their trees have
     watched_ends: WatchedEnds = field(default_factory=WatchedEnds)
     delays: Delays = field(default_factory=Delays)
+    times: Times = field(default_factory=Times)
     owners: Owners = field(default_factory=Owners)
 
 

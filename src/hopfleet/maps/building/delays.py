@@ -2,27 +2,45 @@
 
 The replies of its two ends may come back by different ways, which differ more the further they go.
 So the nearest vantages decide, and the spread is at least what their distance leaves open.
+
+Some replies take longer than forwarding does: a router may be slow to make them, or send them on to
+the end of a tunnel first (RFC 3032, 2.3.2). Links at such a router get no delay.
 """
 
 from concurrent.futures import Executor
 from itertools import pairwise
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
 
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, find, run_starts
+from hopfleet.maps.building.compact import AddressBook
 from hopfleet.maps.hops import flow_steps
 from hopfleet.maps.sightings import link_key
 
 ASYMMETRY = 0.04  # the usual error of a delay, as a share of the round trip to the link
 JITTER_MS = 2.0  # and that of one flow's
 NEARBY = 2.0  # vantages count up to this multiple of the least error
+REFUTED = 2.0  # errors by which a later hop must answer sooner, to show that a router is slow
+SLOW_IN_A_ROW = 4
 
 _REPLIES_PER_TASK = 1 << 18
 _TICKS_PER_MS, _ZERO = 100, 1 << 20  # a time is packed beside its key, for one plain sort
 
 
-def find_delays(index: ix.Index, pool: Executor) -> ix.Delays:
+class LabelSwitches:
+    def __init__(self, book: AddressBook) -> None:
+        self._book, self.heard = book, np.zeros(len(book), bool)  # by address
+
+    def hear(self, hops: pa.Table) -> None:
+        has_labels = pc.greater(pc.list_value_length(hops["mpls_labels"]), 0)
+        if len(senders := hops["responder"].filter(has_labels).drop_null().unique()):
+            self.heard[self._book.ids(senders)] = True
+
+
+def find_delays(index: ix.Index, is_switch: Array, pool: Executor) -> ix.Delays:
     replies, links, router = index.replies, index.links, index.addresses.router
     wires, wire = np.unique(link_key(router[links.near], links.far, links.gap), return_inverse=True)
 
@@ -45,7 +63,20 @@ def find_delays(index: ix.Index, pool: Executor) -> ix.Delays:
     mean = np.bincount(owner, weights * delays, len(wires))
     spread = np.sqrt(np.bincount(owner, weights * (delays - mean[owner]) ** 2, len(wires)))
     spread = np.maximum.reduce([spread, least, -mean])
-    return ix.Delays(*(each[wire].astype(np.float32) for each in (mean.clip(0), spread)))
+    is_late = _are_slow(len(router), links, mean[wire], least[wire]) | is_switch
+    is_untimed = np.bincount(wire, is_late[links.near] | is_late[links.far], len(wires)) > 0
+    columns = np.where(is_untimed, mean, mean.clip(0)), np.where(is_untimed, np.inf, spread)
+    return ix.Delays(*(each[wire].astype(np.float32) for each in columns))
+
+
+def _are_slow(addresses: int, links: ix.Links, delays: Array, errors: Array) -> Array:
+    """By address: whether a hop behind it answers sooner than it does."""
+    lag = np.zeros(addresses)
+    for _ in range(SLOW_IN_A_ROW):
+        excess = lag[links.far] - delays
+        refutes = (excess > REFUTED * errors) & links.were_travelled()
+        np.maximum.at(lag, links.near[refutes], excess[refutes])
+    return np.asarray(lag > 0)
 
 
 def _medians(keys: Array, values: Array) -> tuple[Array, Array, Array]:

@@ -9,7 +9,17 @@ import numpy as np
 
 from hopfleet.maps import index as ix
 from hopfleet.maps.arcs import rows_under
-from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, hashed, run_starts
+from hopfleet.maps.arrays import (
+    NONE,
+    Array,
+    distinct,
+    find,
+    first_rows,
+    hashed,
+    octets,
+    run_starts,
+    strings,
+)
 from hopfleet.maps.labels import is_traced
 from hopfleet.maps.origins import Announcements
 from hopfleet.maps.wires import Wires
@@ -20,14 +30,16 @@ LENT = 0.05  # more, if the near one numbers it: without other signs a router is
 STRANGE = 1.0  # an address of neither AS, as when a router answers from another interface
 ELSEWHERE = 0.9  # a last hop outside the origin of its prefixes
 SURE = 0.6  # by which an address's origin must lose, for AS paths to pass it over
+INNER = 0.1  # of the links at an exchange's LAN may lead to the exchange's own network
 PASSES = 12
 
 
 def find_owners(index: ix.Index, announcements: Announcements) -> ix.Owners:
-    of_addresses = announcements.of_interfaces
     links, prefixes = index.links, index.prefixes
     rows = np.flatnonzero(is_proved := links.doubt == 0)
     router = Wires(index, rows, index.addresses.router).router
+    at_exchange = _at_exchanges(index, router, announcements.of_interfaces)
+    of_addresses = announcements.of_interfaces * ~at_exchange
     columns = router[links.near], router[links.far], of_addresses[links.far], links.gap > 0
     rows = rows[first_rows(hashed(*columns)[rows])]  # a bundle is one sign
     near, far, origin, has_gap = (column[rows] for column in columns)
@@ -71,7 +83,27 @@ def find_owners(index: ix.Index, announcements: Announcements) -> ix.Owners:
     is_sure = (given != NONE) & (
         np.append(surprise, 0)[given] > np.append(surprise, 0)[chosen] + SURE
     )
-    return ix.Owners(of_addresses, owner[router], np.where(is_sure, owner[router], of_addresses))
+    on_paths = np.where(is_sure, owner[router], of_addresses)
+    return ix.Owners(announcements.of_interfaces, owner[router], on_paths, at_exchange)
+
+
+def _at_exchanges(index: ix.Index, router: Array, origins: Array) -> Array:
+    """By address: whether it is in a /64 that paths cross in one hop, from a router of another AS
+    to several more. Whoever announces such a LAN has no router there."""
+    links = index.links.take((index.links.doubt == 0) & (index.links.gap == 0))
+    lan = np.unique(strings(octets(index.addresses.address)[:, :8]), return_inverse=True)[1]
+    near, far = origins[links.near], origins[links.far]
+    ends, is_inner = lan[np.append(links.near, links.far)], np.tile(near == far, 2)
+    is_foreign = np.bincount(ends, is_inner, len(lan)) <= INNER * np.bincount(ends, None, len(lan))
+    onward = np.flatnonzero((far > 0) & (near != far))
+    member = np.zeros_like(origins)  # by address, an AS that it leads on to
+    member[links.near[onward]] = far[onward]
+    into = np.flatnonzero(member[links.far])
+    ports = ix.pair_key(lan[links.far[into]], router[links.near[into]])
+    ports, peers = np.unique(
+        ports[first_rows(hashed(ports, member[links.far[into]]))], return_counts=True
+    )
+    return np.asarray(is_foreign[lan] & np.isin(lan, ix.high(ports[peers > 1])) & (origins > 0))
 
 
 def _surprise(near: Array, far: Array, origin: Array, may_be_any: Array) -> Array:
