@@ -254,3 +254,17 @@ def test_a_longer_way_that_the_tree_lacks_ends_at_the_last_hop(tmp_path, last, e
     sketch.route(0, 0, [1, 2, 6])
     sketch.probe(0, 0, [1, 2, 30, 31, last], flow=99)
     assert path_of(sketch.build(tmp_path), 0, 0) == f"1! 2! 6|30! 31! {end}"
+
+
+@pytest.mark.parametrize(
+    ("vantage", "path"), [(0, "1! 2! 3|4 5|50 51|7 7!"), (1, "11 2 4 50 7")], ids=["own", "other"]
+)
+def test_a_pairs_reply_brings_back_a_branch_that_its_tail_shuns(sketch, tmp_path, vantage, path):
+    measure(sketch, 0, [1, 2, 4, 50, 6], [1, 2, 3, 5, 51, 6])
+    sketch.join(0, 1, [11, 2])
+    graft(sketch, 1, 0, [50, 7])
+    sketch.link([51, 7])
+    for flow in range(8):
+        sketch.probe(0, 1, [1, 2, 4, 50, 7], flow=flow)
+    sketch.hop(0, 1, 6, 7, flow=9)
+    assert path_of(sketch.build(tmp_path), vantage, 1) == path

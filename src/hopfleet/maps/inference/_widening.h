@@ -10,6 +10,7 @@ enum { VETO = 2 };
    first row that lies ahead of it. */
 typedef struct {
     const Pair *p;
+    bool takes_base; /* all its measured steps, even those that the tree's flows seem to shun */
     int rows;
     int graft; /* the last row into which the base leads */
     int address[WIDTH], gap[WIDTH], arc[WIDTH];
@@ -100,7 +101,8 @@ static void add_measured(Growth *g, Id tree, int row, List *taken) {
         Id arc = at(&ix->steps_arc, step);
         if (arc == NONE && tree == g->p->tree) push(&g->ends, g->nodes.at[row - 1]);
         if (arc == NONE || !at(&ix->steps_measured, step)) continue;
-        if (tree == g->p->tree || !is_shunned(g->p, arc)) push(taken, KEY(arc, row));
+        if (tree == g->p->tree || g->takes_base || !is_shunned(g->p, arc))
+            push(taken, KEY(arc, row));
     }
 }
 
