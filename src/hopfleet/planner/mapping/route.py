@@ -16,6 +16,7 @@ from hopfleet.planner.steps.loops import turn_back
 from hopfleet.planner.steps.reply_sources import ask_for_reply_sources
 from hopfleet.planner.steps.search import Search
 from hopfleet.planner.steps.spines import Spines
+from hopfleet.planner.steps.uplinks import check_uplinks
 from hopfleet.planner.tracing.tracer import Tracer
 
 
@@ -139,8 +140,10 @@ class Route:
     async def _explore(self, tree: Tree, prefixes: int) -> None:
         tasks = self._tracer.tasks
         checks = None if tree.loops else tasks.spawn(check_steps(self._tracer, tree, prefixes))
+        uplinks = None if tree.base else tasks.spawn(check_uplinks(self._tracer, tree))
         await Search(self._tracer, tree, prefixes).run()
-        if not tree.base:
+        if uplinks:
+            await uplinks
             await self.comparison.close()
             if tree.fresh:
                 await Search(self._tracer, tree, prefixes).run()

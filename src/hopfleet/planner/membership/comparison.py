@@ -161,7 +161,8 @@ class Comparison:
 
         await self._sift(found, cohort)
         panel.extend(len(cohort.prefixes))
-        group.start(self._table.ask(self._tree, *panel.draw(cohort.prefixes), on_odd))
+        for draw in panel.draw, panel.draw_uplinks:
+            group.start(self._table.ask(self._tree, *draw(cohort.prefixes), on_odd))
         prefixes = cohort.prefixes.tolist()
         if self._is_inner:  # the census has asked each at one inner place
             for prefix in prefixes:

@@ -36,6 +36,7 @@ PROBES_A_VANTAGE = 8  # at least, which pays for working out its paths
 FEWEST_VANTAGES = 12  # and all that the other parts get, whose routers most vantages share
 FORK_FLOWS = 0.05  # for each prefix of a large block, which shows a class that lacks a branch
 LAST_HOP_FLOWS = 8  # they miss one in 256 of the prefixes that have a second last hop
+UPLINK_PROBES = 48  # for each block, right after the gateways, where no two vantages share a step
 MOST_FILLINGS = 20  # turns in which full routers hand their excess to the others
 
 Answer: TypeAlias = Interface | None
@@ -117,12 +118,12 @@ class _Paths:
         """A router may answer for another prefix at a silent hop, and the next hop not show it.
         Where some of the tree's own flows meet one, the map claims no silence anyway."""
         hop, far = self.spine[arc], arc.links[0].far
-        for at in range(max(hop - arc.length, constants.OWN_HOPS) + 1, hop):
+        for at in range(max(hop - arc.length, 1) + 1, hop):
             if not self._layers[at]:
                 yield Place(self._vantage, at, [far], {None}, beyond=hop)
         if hop > self.shortest:  # some flows have ended, and would draw a silence or a refusal
             hop = self._nearest.get(arc.far, hop)
-        if hop > constants.OWN_HOPS:
+        if hop > 1:  # all of a vantage's paths have one gateway
             yield self.place(hop, far)
 
     def _onward(self, node: Node) -> list[Arc]:
@@ -160,6 +161,7 @@ class Panel:
         self._prefixes = 0
         self._vantages: set[int] = set()
         self._places: list[Place] = []  # by vantage, and then by hop
+        self._uplinks: list[Place] = []  # the others, on the vantages' own hops
         self._owners: list[int] = []  # of each place: the number of its vantage
         self._numbers: list[int] = []  # and of its router
         self._routers: dict[tuple[Address, bool], tuple[int, Interface]] = {}
@@ -189,6 +191,9 @@ class Panel:
             owner = self._owners[-1] + 1 if self._owners else 0
             for arc in filter(self._has, paths.spine):
                 for n, place in enumerate(paths.along(arc)):
+                    if place.hop <= constants.OWN_HOPS:
+                        self._uplinks.append(place)
+                        continue
                     key = (at := place.likely[0]).identity, bool(place.beyond)
                     self._numbers.append(self._routers.setdefault(key, (len(self._routers), at))[0])
                     place.usual -= {k for k in place.usual if k and self.is_past(k)}
@@ -254,6 +259,14 @@ class Panel:
         drawn = starts.searchsorted(points, "right") - 1
         hits = random.permutation(np.flatnonzero((parts < 1) & (points < (starts + shares)[drawn])))
         return prefixes[hits // len(turns)], [self._places[n] for n in drawn.flat[hits].tolist()]
+
+    def draw_uplinks(self, prefixes: Array) -> tuple[Array, list[Place]]:
+        """More such rows. A gateway may choose its uplink by prefix, and no later hop show it."""
+        random = np.random.default_rng(self._tracer.random.getrandbits(64))
+        each = UPLINK_PROBES * (self._each > 0) / self._tree.destination.prefixes
+        shares = [min(each / len(self._uplinks), self._room(k.likely[0])) for k in self._uplinks]
+        rows, columns = np.nonzero(random.random((len(prefixes), len(shares))) < shares)
+        return prefixes[rows], [self._uplinks[n] for n in columns.tolist()]
 
     def draw_forks(self, prefixes: list[int]) -> Iterator[tuple[int, Place]]:
         """A prefix may lack a branch. That takes many flows to tell, so as a rule few are asked."""
