@@ -114,3 +114,11 @@ def test_the_low_end_allows_for_branches_that_left_no_sign(tmp_path):
     for prefix in 0, 1:  # links that two pairs cross say nothing of rare ones
         sample(sketch, prefix, [1, 100, 1000])
     assert 0.93 < estimate(sketch, tmp_path).link_coverage.low < 0.95
+
+
+def test_origins_that_a_cancel_left_out_count_against_the_links(tmp_path):
+    sketch = Sketch(PREFIXES, vantages=1, asns=[1] * 97 + [2, 3, 4])
+    sketch.rows, sketch.ids = (whole := routed(97)).rows, whole.ids
+    for prefix in range(40):
+        sample(sketch, prefix, [1, 2, 1000 + prefix])
+    assert sketch.build(tmp_path, cancelled=True).manifest.estimate.link_coverage.low <= 0.25

@@ -2,7 +2,7 @@
 
 from hopfleet.core.findings import Ending
 from hopfleet.maps.manifest import Missing
-from tests.support.maps import Sketch
+from tests.support.maps import Sketch, path_of
 
 
 def test_vantages_without_paths_are_named_with_the_reason(tmp_path):
@@ -32,3 +32,25 @@ def test_a_round_without_replies_is_empty_unless_nothing_was_wanted(tmp_path):
         sketch.add("ends", 0, ending, 0, 0, 0, None)
         manifest = sketch.build(tmp_path / ending.name).manifest
         assert (manifest.is_empty, manifest.partial) == (is_empty, is_empty)
+
+
+def test_a_cancel_withdraws_what_was_due_to_be_traced_again(tmp_path):
+    sketch = Sketch(3, vantages=1)
+    for prefix in range(3):
+        sketch.route(0, prefix, [1, 2])
+    sketch.add("members", 1, 0)
+    for table, prefix in ("outdated", 0), ("outdated", 2), ("retraced", 2):
+        sketch.add(table, prefix, 1)
+    map_ = sketch.build(tmp_path, cancelled=True)
+    assert map_.manifest.missing == Missing({"cancelled": 2})
+    assert [path_of(map_, 0, prefix) for prefix in (0, 2)] == ["?", "1! 2!"]
+
+
+def test_a_reply_toward_one_prefix_refutes_no_proved_silence_at_the_start(tmp_path):
+    sketch = Sketch(2, vantages=1)
+    sketch.route(0, 0, [None, None, 3, 4])
+    sketch.add("gaps", None, 3, 2, True)
+    sketch.probe(0, 1, [None, 9])
+    map_ = sketch.build(tmp_path)
+    assert path_of(map_, 0, 0) == "* * 3! 4!"
+    assert not map_.manifest.missing.vantages

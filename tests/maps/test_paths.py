@@ -284,3 +284,12 @@ def test_targets_are_found_by_longest_match(tmp_path):
     for text in ("192.0.2.1", "2001:db8::/129", "2001:db8::/", ""):
         with pytest.raises(InputError, match=r"IPv6|length|missing"):
             map_.prefix_id(text)
+
+
+@pytest.mark.parametrize(("quoted", "path"), [(1, "11 2 3!"), (2, "11 2 3")])
+def test_a_refusal_with_hops_to_spare_measures_no_hop(tmp_path, quoted, path):
+    sketch = Sketch()
+    sketch.route(0, 0, [1, 2, 3])
+    sketch.join(0, 1, [11, 2])
+    sketch.hop(1, 0, 3, 3, outcome=Outcome.UNREACHABLE, quoted_hop_limit=quoted)
+    assert path_of(sketch.build(tmp_path), 1, 0) == path

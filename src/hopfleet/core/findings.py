@@ -150,6 +150,23 @@ SCHEMAS: dict[str, pa.Schema] = {
     "kept": _schema(tree=_U32, like=_U32),
     # Confirmed adjacencies. `per_packet` marks those where one flow took several paths.
     "links": _schema(near=ADDRESS, far=ADDRESS, gap=_U8, per_packet=pa.bool_()),
+    # The `hops` at which a flow has met a gap, to be asked again, and `since` when. That is null
+    # once they have been. An end is null at the vantage, and where the target's address answered.
+    "silences": _schema(
+        near=ADDRESS,
+        far=ADDRESS,
+        gap=_U8,
+        vantage=_U16,
+        prefix=_U32,
+        purpose=_U8,
+        target=ADDRESS,
+        flow=_U16,
+        hops=pa.list_(_U8),
+        since=pa.float64(),
+    ),
+    # Whether a gap has outlasted an outage on some flow: null from the start of its proof. One that
+    # has rows stands only if any says so.
+    "gaps": _schema(near=ADDRESS, far=ADDRESS, gap=_U8, lasted=pa.bool_()),
     # `far` answered at `hop`. `near` is null at the vantage. The first row of a key stands.
     # With `crossings`, the first release's form of `heads` and `joins`, which is still read.
     "approaches": _schema(vantage=_U16, hop=_U8, far=ADDRESS, near=ADDRESS, gap=_U8),

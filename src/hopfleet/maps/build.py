@@ -24,12 +24,13 @@ from hopfleet.maps.building.delays import LabelSwitches, find_delays
 from hopfleet.maps.building.displacements import without_displaced
 from hopfleet.maps.building.estimate import estimate
 from hopfleet.maps.building.hops import Tally, find_witnesses, write_hops
-from hopfleet.maps.building.links import judge
+from hopfleet.maps.building.links import judge, lasted_gaps, unsettled_gaps
 from hopfleet.maps.building.merges import find_merges
 from hopfleet.maps.building.omissions import (
     find_missing,
     withdraw_abandoned,
     withdraw_lifted_blocks,
+    withdraw_outdated,
     withdraw_unheard_ends,
     withdraw_unsettled_ends,
 )
@@ -110,7 +111,8 @@ def build(
         withdraw_abandoned(bare.prefixes, found["abandoned"])
         if cancelled:
             withdraw_lifted_blocks(bare.prefixes, job)
-            withdraw_unsettled_ends(bare.prefixes, found["settled"])
+            withdraw_unsettled_ends(bare.prefixes, found["settled"], found["repeats"])
+            withdraw_outdated(bare.prefixes, found)
         bare = replace(bare, bases=graded(bare))
         pa.default_memory_pool().release_unused()
 
@@ -195,13 +197,15 @@ def _index(
     vouching = pool.submit(withdraw_unheard_ends, prefixes, tally.replies)
     links = judge(tally.sightings, tally.habits, found, book, router)
     merges = pool.submit(find_merges, links, tally.replies)
-    silences = spines.Silences(links, stand_ins, tally.sightings)
+    silences = spines.Silences(
+        links, stand_ins, tally.sightings, unsettled_gaps(found, "silences", book)
+    )
     begun = pool.submit(spines.beginnings, found, prefixes, silences, book)
     onward = pool.submit(spines.onward, found["onward"], prefixes, silences, book)
     crossings = pool.submit(spines.crossings, begun, onward)
     passages = compact.passages(found["passages"], links, book)
     approaches = begun.result().approaches
-    spines.mend_first_hops(approaches, tally.replies, links, identity)
+    spines.mend_first_hops(approaches, tally.replies, links, identity, lasted_gaps(found, book))
     find_witnesses(tally.replies, approaches)
     vouching.result()
     seen = tally.seen.copy()
@@ -216,6 +220,7 @@ def _index(
         replies=tally.replies,
         misses=tally.misses,
         dead_ends=tally.dead_ends,
+        overshoots=tally.overshoots,
         arrivals=tally.arrivals,
         links=links,
         passages=passages,

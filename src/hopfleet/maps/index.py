@@ -288,6 +288,13 @@ class DeadEnds:
 
 
 @dataclass(frozen=True)
+class Overshoots:
+    """Refusals of probes that had hops to spare, whose sender lies nearer. In order."""
+
+    key: Array = field(default_factory=_no_rows)  # reply_key
+
+
+@dataclass(frozen=True)
 class Arrivals:
     """The pairs whose target itself answered a probe of purpose MAP. In order."""
 
@@ -571,6 +578,7 @@ class Index:
     identities: Identities = field(default_factory=Identities)
     bases: Bases = field(default_factory=Bases)
     dead_ends: DeadEnds = field(default_factory=DeadEnds)
+    overshoots: Overshoots = field(default_factory=Overshoots)
     arrivals: Arrivals = field(default_factory=Arrivals)
     refusals: Refusals = field(default_factory=Refusals)
     entrances: Entrances = field(default_factory=Entrances)

@@ -16,7 +16,8 @@ from hopfleet.maps.hops import Outdated
 from hopfleet.planner import constants
 from hopfleet.planner.blocks import blocks_of
 from hopfleet.planner.census import Census
-from hopfleet.planner.changes.ledger import Ledger
+from hopfleet.planner.changes.gaps import Gaps
+from hopfleet.planner.changes.ledger import Ledger, rows_of
 from hopfleet.planner.changes.rechecks import Rechecks
 from hopfleet.planner.mapping.backlog import Backlog
 from hopfleet.planner.mapping.mapper import Mapper
@@ -27,7 +28,7 @@ from hopfleet.planner.steps.sample import Sample, sample_of
 from hopfleet.planner.tracing.tracer import Tracer
 
 # The findings that other shards, and a successor, follow.
-SHARED = ("stand_ins", "links", "aliases", "crossed", "claimed", "searched", "backlogs")
+SHARED = ("stand_ins", "links", "gaps", "aliases", "crossed", "claimed", "searched", "backlogs")
 
 READ_S = 5.0  # between readings of the results; by then a probe's has come
 
@@ -69,17 +70,25 @@ class Survey:
             prober, job, tracer.flows, random, saved, previous, tracer.vantages, tracer.proving.loss
         )
         self._mapper = Mapper(
-            tracer, self.census, saved, len(prefixes), _placed(saved), replaces=self._is_upgraded
+            tracer,
+            self.census,
+            saved,
+            len(prefixes),
+            self._outdate,
+            _placed(saved),
+            replaces=self._is_upgraded,
         )
         saved = _without_outdated(saved, len(job.targets))
         self._sample = Sample(tracer, job, prefixes, saved)
         self._rechecks = Rechecks(prober, saved, self._outdate)
+        self._gaps = Gaps(tracer, self._ledger, saved, self._outdate)
         self._repairs = Repairs(
             self._mapper, job, self._ledger, self._sample, self._rechecks.reopen
         )
         self._repairs.answers.read(originals(saved["hops"]))
         self._unread, self._read_at = [_NO_HOPS], prober.now
         self._is_mapped = self._is_repairing = False
+        self._concluded = -1  # repairs whose results have been checked in their turn
         prober.subscribe(self._read)
 
     async def run(self) -> None:
@@ -95,11 +104,12 @@ class Survey:
     async def catch_up(self) -> bool:
         absentees, appeals, alive = self._mapper.absentees, self.census.appeals, self._prober.alive
         is_back = not absentees.vantages.isdisjoint(self.census.trusted())
-        if is_back or not (self._sample.vantages | appeals.awaited).isdisjoint(alive):
+        is_back |= not (self._sample.vantages | appeals.awaited).isdisjoint(alive)
+        if is_back or self._gaps.may_strike or self._repairs.has_work(self._concluded):
             await self._repairs.catch_up()
             await self._conclude()
         absent = absentees.vantages - self.census.vantages.bad
-        return bool(absent or appeals.awaited or self._sample.vantages)
+        return bool(absent or appeals.awaited or self._sample.vantages or self._gaps.awaited)
 
     async def _map_all(self) -> None:
         mapper, endless = self._mapper, {prefix for block in self._mixed for prefix in block}
@@ -121,9 +131,9 @@ class Survey:
     def _let_go(self, block: list[int]) -> None:
         self._given.update(block)
 
-    def _outdate(self, prefixes: Iterable[int], until: int) -> None:
-        """A few probes go toward prefixes that are then handed over."""
-        self._repairs.trace_again(set(prefixes) - self._given, until)
+    def _outdate(self, prefixes: Iterable[int], until: int | None = None) -> None:
+        """By default all their results so far. A few go toward prefixes that are handed over."""
+        self._repairs.trace_again(set(prefixes) - self._given, until or self._ledger.last_id)
 
     async def _run_sample(self) -> None:
         """Not long after the census, or its silences would be the last to be asked about again."""
@@ -148,9 +158,9 @@ class Survey:
 
     async def _conclude(self) -> None:
         """A repair leaves silences to ask about again, and those may call for another."""
-        tracer, ended = self._mapper.tracer, -1
-        while ended < self._repairs.ended:
-            ended = self._repairs.ended
+        tracer, gaps, self._concluded = self._mapper.tracer, self._gaps, -1
+        while self._repairs.has_work(self._concluded) or not gaps.checks.is_idle:
+            self._concluded = self._repairs.ended
             await self._sample.run()
             await tracer.pairings.finish()
             await tracer.tasks.gather([self._recheck(), tracer.proving.finish(), self._appeal()])
@@ -161,7 +171,9 @@ class Survey:
 
     async def _recheck(self) -> None:
         await self._read_now()
-        await self._prober.tasks.gather([self._rechecks.finish(), self._repairs.find_displaced()])
+        await self._prober.tasks.gather(
+            [self._rechecks.finish(), self._gaps.checks.finish(), self._repairs.find_displaced()]
+        )
 
     async def _appeal(self) -> None:
         """A repair that begins meanwhile will do."""
@@ -174,6 +186,7 @@ class Survey:
 
     def _read(self, batch: Findings) -> None:
         self._ledger.read(batch)
+        self._gaps.read(batch)
         if aliases := batch.get("aliases"):  # the keeper passes on only other shards'
             self.follow("aliases", [tuple(row.values()) for row in aliases.to_pylist()])
         if "hops" in batch:
@@ -184,6 +197,7 @@ class Survey:
             self._rechecks.read(hops, until)
             self._repairs.answers.read(hops)
             self._is_repairing = self._repairs.advance()
+            self._gaps.strike()
 
     def follow(self, table: str, rows: Sequence[Row]) -> None:
         if table == "backlogs":
@@ -215,7 +229,9 @@ def _without_outdated(saved: Findings, prefixes: int) -> Findings:
     }
 
 
-def _placed(saved: Findings) -> set[int]:
-    """The prefixes that a predecessor has put in a tree that it has finished."""
-    members, trees = saved["members"], saved["trees"]["tree"]
-    return set(members["prefix"].filter(pc.is_in(members["tree"], trees)).to_pylist())
+def _placed(saved: Findings) -> dict[int, Address]:
+    """The last hops of the prefixes that a predecessor has put in a tree that it has finished."""
+    trees = set(saved["trees"]["tree"].to_pylist())
+    last_hops = dict(rows_of(saved["ends"].select(["prefix", "last_hop"])))
+    members = dict(rows_of(saved["members"]))
+    return {prefix: last_hops[prefix] for prefix in last_hops if members.get(prefix) in trees}

@@ -72,8 +72,7 @@ def estimate(
     probes = Probes(pair * WIDTH + answers.hop - 1, flow, responder, is_hop & ~answers.expired)
     claims = claims_of(index, vantages, prefixes, paths, probes)
 
-    endings = index.prefixes.ending
-    reached = is_traced(endings).sum() / max((endings != Ending.BLOCKED).sum(), 1)
+    reached = _mapped_share(index.prefixes)
     reached *= 1 - sum(why != "lost_paths" for why in missing.vantages.values()) / vantage_count
     return Estimate(
         pairs=len(pairs),
@@ -82,6 +81,17 @@ def estimate(
         ),
         link_coverage=_link_coverage(index, tally.habits.met, answers, pair, reached),
     )
+
+
+def _mapped_share(prefixes: ix.Prefixes) -> float:
+    """Of the targets. A cancel leaves the smallest origins out, and each has links of its own, so
+    the share of those counts if it is less."""
+    is_wanted, has_end = prefixes.ending != Ending.BLOCKED, is_traced(prefixes.ending)
+    is_mapped = has_end & (prefixes.tree != NONE)
+    is_left = (prefixes.ending == ix.NO_ENDING) | has_end & ~is_mapped
+    left, origins = (len(distinct(prefixes.asn[each])) for each in (is_left, is_wanted))
+    by_origin = 1 - left / origins if origins > 1 else 1
+    return float(min(is_mapped.sum() / max(is_wanted.sum(), 1), by_origin))
 
 
 def _pair_keys(table: pa.Table) -> Array:

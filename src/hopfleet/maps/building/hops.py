@@ -55,6 +55,7 @@ class Tally:
     replies: ix.Replies
     misses: ix.Misses
     dead_ends: ix.DeadEnds
+    overshoots: ix.Overshoots
     arrivals: ix.Arrivals
     sightings: Sightings
     habits: Habits  # by address: how often; of `wavering_from`, the union
@@ -71,6 +72,7 @@ class _Part:
     expired: Array  # for each reply
     misses: Array
     dead_ends: Array
+    overshoots: Array
     arrivals: Array
     sightings: Sightings
     habits: Habits
@@ -133,7 +135,7 @@ def _add_up(selection: Selection, parts: Iterable[_Part], book: AddressBook) -> 
     # Only the rows that get filled take memory.
     types = np.int64, np.int32, np.float32, np.uint32, np.uint32
     replies, count = ix.Replies(*(np.empty(selection.answers.sum(), each) for each in types)), 0
-    expired, misses, dead_ends, sightings, arrivals, sample = [], [], [], [], [], []
+    expired, misses, dead_ends, overshoots, sightings, arrivals, sample = [], [], [], [], [], [], []
     for part in parts:
         seen[part.routers] = asked[part.asked] = hosts[part.hosts] = True
         np.add.at(errors, part.errors, 1)
@@ -143,6 +145,7 @@ def _add_up(selection: Selection, parts: Iterable[_Part], book: AddressBook) -> 
         count = replies.put(count, part.replies)
         misses.append(part.misses)
         dead_ends.append(part.dead_ends)
+        overshoots.append(part.overshoots)
         arrivals.append(part.arrivals)
         sample.append(part.sample)
     replies = replies.take(slice(count))
@@ -163,6 +166,7 @@ def _add_up(selection: Selection, parts: Iterable[_Part], book: AddressBook) -> 
         replies=replies,
         misses=ix.Misses(missed),
         dead_ends=ix.DeadEnds(np.concatenate(dead_ends)),
+        overshoots=ix.Overshoots(np.concatenate(overshoots)),
         arrivals=ix.Arrivals(distinct(np.concatenate(arrivals))),
         sightings=merge(sightings),
         habits=habits,
@@ -348,6 +352,7 @@ def _write_part(
         expired=heard.expired[mapped],
         misses=_misses(key[mapping], heard.flow[mapping], answered[mapping]),
         dead_ends=_dead_ends(key[current], heard.flow[current]),
+        overshoots=distinct(key[mapped & (heard.responder == NO_HOP)]),
         arrivals=distinct(ix.pair_key(prefix[arrived], vantage[arrived])),
         sightings=sightings,
         habits=habits,

@@ -8,11 +8,10 @@ from collections.abc import Callable
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 
 from hopfleet.core.findings import Findings
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, distinct, find, spans, to_numpy
+from hopfleet.maps.arrays import NONE, Array, distinct, find, spans
 from hopfleet.maps.building.compact import AddressBook, identities
 from hopfleet.maps.sightings import Habits, Sightings, link_key, link_of, merge
 from hopfleet.topology import rules
@@ -26,7 +25,7 @@ def judge(
     # An address that names a router and follows itself is in a loop. Any other may be two routers'.
     near, far, _ = link_of(sightings.key)
     sightings = Sightings(*(each[(near != far) | ~book.is_identity[far]] for each in sightings))
-    seen, noted, noted_doubt = _with_verdicts(sightings, _standing(found, book), book)
+    seen, noted, noted_doubt = _with_verdicts(sightings, found["links"], book)
     near, far, gap = link_of(seen.key)
     wavering, quoting = habits.wavering, habits.quoting
     named = book.is_identity[near] & book.is_identity[far]
@@ -80,7 +79,8 @@ def judge(
     limited |= named & (gap == 1) & before[identity[near]] & after[identity[far]]
     limited |= ~named & _hide_routers(identity[near], far, gap, identity, ~expired, ~expired)
     silent = seen.silences >= rules.silences_needed(least_gap[far] < gap)
-    silent |= noted & ~shortcut
+    silent |= noted & ~shortcut | np.isin(seen.key, lasted_gaps(found, book))
+    silent &= ~np.isin(seen.key, unsettled_gaps(found, "gaps", book))
 
     doubts = [
         ("per_packet", ~proven & (scrambled | wavers & named & ~expired)),
@@ -125,18 +125,17 @@ def _limited(
     return limited[identity]
 
 
-def _standing(found: Findings, book: AddressBook) -> pa.Table:
-    """The verdicts, but for silences that an outage may have caused."""
+def unsettled_gaps(found: Findings, table: str, book: AddressBook) -> Array:
+    """The link keys of those in a table that have not outlasted an outage."""
+    return np.setdiff1d(_keys(found[table], book), lasted_gaps(found, book))
 
-    def keys(table: pa.Table) -> Array:
-        return link_key(*book.columns(table.select(["near", "far", "gap"])).values())
 
-    links, passages = found["links"], found["passages"]
-    passages = passages.filter(pc.greater(passages["gap"], 0))
-    is_outdated = pc.is_in(passages["prefix"], found["outdated"]["prefix"].combine_chunks())
-    old, current = (keys(passages.filter(rows)) for rows in (is_outdated, pc.invert(is_outdated)))
-    is_withdrawn = np.isin(keys(links), np.setdiff1d(old, current))
-    return links.filter(to_numpy(links["per_packet"]) | ~is_withdrawn)
+def lasted_gaps(found: Findings, book: AddressBook) -> Array:
+    return _keys(found["gaps"].filter(found["gaps"]["lasted"]), book)
+
+
+def _keys(table: pa.Table, book: AddressBook) -> Array:
+    return link_key(*book.columns(table.select(["near", "far", "gap"])).values())
 
 
 def _with_verdicts(

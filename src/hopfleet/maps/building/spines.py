@@ -29,26 +29,32 @@ class Beginnings:
 
 
 class Silences:
-    """Tells whether a link bears out a step's silent hops. If none does, paths are unknown."""
+    """Tells whether a link bears out a step's silent hops. If none does, paths are unknown.
+    So they are across the `unsettled` gaps, which may be an outage's."""
 
-    def __init__(self, links: ix.Links, stand_ins: ix.StandIns, seen: Sightings) -> None:
+    def __init__(
+        self, links: ix.Links, stand_ins: ix.StandIns, seen: Sightings, unsettled: Array
+    ) -> None:
         # A silence that was repeated holds even if its ends waver.
         repeated = seen.key[seen.silences >= rules.silences_needed(suspect=True)]
-        sure = np.isin(link_key(links.near, links.far, links.gap), repeated)
+        sure = np.isin(
+            link_key(links.near, links.far, links.gap), np.setdiff1d(repeated, unsettled)
+        )
         sure = sure & (links.doubt == ix.PER_PACKET) | links.were_travelled()
         self._gaps = distinct(ix.pair_key(links.gap[sure], links.far[sure]))
         # Many routers answer from one such address, so a gap elsewhere says nothing of these.
         refuted = links.doubt == ix.DOUBTS.index("rate_limited")
         refuted &= np.isin(links.far, stand_ins.shown)
         self._refuted = distinct(ix.pair_key(links.near[refuted], links.far[refuted]))
-        self._stand_ins = stand_ins
+        self._stand_ins, self._unsettled = stand_ins, unsettled
 
     def proven(self, near: Array, far: Array, gap: Array) -> Array:
-        keep: Array = (gap == 0) | (near == NONE)
-        shown = self._stand_ins.show(far[~keep])
-        ends = ix.pair_key(self._stand_ins.show(near[~keep]), shown)
-        is_known = find(self._gaps, ix.pair_key(gap[~keep], shown)) != NONE
-        keep[~keep] = is_known & (find(self._refuted, ends) == NONE)
+        keep: Array = gap == 0
+        is_first, gap = near[~keep] == NONE, gap[~keep]
+        near, far = (self._stand_ins.show(each[~keep]) for each in (near, far))
+        is_known = find(self._gaps, ix.pair_key(gap, far)) != NONE
+        is_known &= find(self._refuted, ix.pair_key(near, far)) == NONE
+        keep[~keep] = (is_known | is_first) & ~np.isin(link_key(near, far, gap), self._unsettled)
         return keep
 
     def steps(self, found: Columns) -> Columns:
@@ -146,13 +152,14 @@ def beginnings(
 
 
 def mend_first_hops(
-    approaches: ix.Approaches, replies: ix.Replies, links: ix.Links, identity: Array
+    approaches: ix.Approaches, replies: ix.Replies, links: ix.Links, identity: Array, lasted: Array
 ) -> None:
     """No link bears out the silence with which a path begins, but the vantage's other probes can
     refute it. All its paths have one first hop, and the hops after that become unknown.
 
     Past the first hop the answers may be another branch's. They are, if links lead on from the
-    nearest, and none from their routers reaches the address after the silence by its hop."""
+    nearest, and none from their routers reaches the address after the silence by its hop. They are
+    too if the silence is among those that have `lasted`."""
     rows = np.flatnonzero((approaches.near == NONE) & (ix.high(approaches.key) & 0xFF > 1))
     if not len(rows):
         return
@@ -174,8 +181,11 @@ def mend_first_hops(
     nearest = heard.searchsorted(ix.pair_key(vantage, 0 * hop))
     refuted = heard.searchsorted(ix.pair_key(vantage, hop)) > nearest
     first = early[nearest[refuted]]
-    refuted[refuted] = (replies.hop(first) == 1) | ~np.isin(replies.address[first], links.near)
+    refuted[refuted] = ~np.isin(replies.address[first], links.near)
     refuted[owners[is_inside]] = True
+    gaps = link_key(approaches.near[rows], ix.low(approaches.key[rows]), approaches.gap[rows])
+    refuted &= ~np.isin(gaps, lasted)
+    refuted |= find(heard, ix.pair_key(vantage, np.ones_like(hop))) != NONE
     approaches.gap[rows[refuted]] = 0
     second = refuted & (hop == 2)
     approaches.near[rows[second]] = replies.address[early[nearest[second]]]

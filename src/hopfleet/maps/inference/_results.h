@@ -33,6 +33,7 @@ static Results listen_toward(const Pair *p, Id prefix) {
         if (holds(senders, address)) continue;
         push(&senders, address);
         bool fixes = outcome_of(key) == TIME_EXCEEDED;
+        if (!fixes && find(&ix->overshoots_key, key) != NONE) continue;
         if (fixes && ix->stand_ins_address.length) /* flows vary their target's last two bytes */
             fixes = memcmp(bytes_at(&ix->addresses_address, address),
                            bytes_at(&ix->prefixes_address, prefix), 14);

@@ -44,7 +44,7 @@ class Census:
         self.last = LastMap(previous, job) if previous else None
         self._context = Context(prober, job, flows, random, self.vantages, proofs_loss, self.last)
         self._descents = Descents(self._context)
-        self.lossy_after = self._context.lossy_after
+        self.lossy_after, self.router = self._context.lossy_after, self._context.router
         # By prefix, where a block has mixed origins: its rest, and who hears of revisions.
         self._regrouped: dict[int, Task[None]] = {}
         self._listeners: dict[int, _Listener] = {}

@@ -1,7 +1,7 @@
 """What a shard has concluded so far, read back from its batches, and what rests on what."""
 
 from collections import Counter
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -9,10 +9,11 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from hopfleet.core.addresses import Address
-from hopfleet.core.findings import Findings
+from hopfleet.core.findings import ADDRESS, Findings
 from hopfleet.core.tasks import Future, Tasks
 from hopfleet.maps.arrays import Array, last_rows, to_numpy
 from hopfleet.maps.index import pair_key
+from hopfleet.planner.tracing.proving import Gap
 
 TABLES = "onward", "heads", "joins", "passages"
 MOST_LOOSE = 64  # batches; an Arrow table costs kilobytes however small it is
@@ -41,6 +42,7 @@ class Ledger:
         self.times_retraced: Counter[int] = Counter()
         self.searched: list[int] = []  # the keys of this shard's own searches
         self._retraced: dict[int, int] = {}
+        self._shown: dict[Address | None, Address | None] = {}  # by stand-in
         self._tasks = tasks
         self._trees, self._bases = np.tile(np.arange(prefixes, dtype=np.uint32), (2, 1))
         self.is_written = np.zeros(prefixes, bool)  # by tree
@@ -59,14 +61,15 @@ class Ledger:
             self.is_written[to_numpy(trees["tree"])] = True
         if searched := batch.get("searched"):
             self.searched += pc.list_flatten(searched["keys"]).to_pylist()
-        for prefix, id in _rows(batch.get("retraced")):
+        for prefix, id in rows_of(batch.get("retraced")):
             self.times_retraced[prefix] += id > self._retraced.get(prefix, -1)
             self._retraced[prefix] = id
             if self.outdated.get(prefix, id) <= id:
                 self.outdated.pop(prefix, None)
-        for prefix, id in _rows(batch.get("outdated")):
+        for prefix, id in rows_of(batch.get("outdated")):
             if id > max(self._retraced.get(prefix, -1), self.outdated.get(prefix, -1)):
                 self.outdated[prefix] = id
+        self._shown.update(rows_of(batch.get("stand_ins")))
         for name in batch.keys() & TABLES:
             (loose := self._loose[name]).append(batch[name])
             if len(loose) == MOST_LOOSE:
@@ -106,11 +109,11 @@ class Ledger:
         written = {tree: Written({}, {}) for tree in trees}
         joins = self._joins(trees)
         ends = dict(
-            _rows(self.where("heads", "id", joins["head"].unique()).select(["id", "address"]))
+            rows_of(self.where("heads", "id", joins["head"].unique()).select(["id", "address"]))
         )
-        for tree, vantage, head in _rows(joins):
+        for tree, vantage, head in rows_of(joins):
             written[tree].joins[vantage] = ends[head]
-        for tree, near, far, gap in _rows(self.where("onward", "tree", [*trees])):
+        for tree, near, far, gap in rows_of(self.where("onward", "tree", [*trees])):
             if near is None:
                 written[tree].onward.clear()
             else:
@@ -123,10 +126,42 @@ class Ledger:
         found = {each for each in rows.joins if not interfaces.isdisjoint(rows.spine(each))}
         ids = self._joins([tree])["head"].unique()
         while heads := self.where("heads", "id", ids):
-            shown = _rows(heads.select(["vantage", "address"]))
+            shown = rows_of(heads.select(["vantage", "address"]))
             found.update(vantage for vantage, address in shown if address in interfaces)
             ids = heads["parent"].unique()
         return found
+
+    def showing(self, fars: set[Address | None], counts: Callable[[Gap], bool]) -> set[int]:
+        """The written trees whose spines cross a gap that `counts`, to one of these addresses."""
+        shown, steps = self._shown, dict[int, set[Address]]()
+        names = [*filter(None, fars), *(name for name in shown if shown[name] in fars)]
+
+        def is_meant(near: Address | None, far: Address | None, gap: int) -> bool:
+            return counts((shown.get(near, near), shown.get(far, far), gap))
+
+        has_gap = pc.field("gap") > 0
+        for tree, near, far, gap in rows_of(self.where("onward", "far", names).filter(has_gap)):
+            if is_meant(near, far, gap):
+                steps.setdefault(tree, set()).add(near)
+        nears = pa.array([None, *set().union(*steps.values())], ADDRESS)
+        onward, found = self.where("onward", "tree", [*steps]), set[int]()
+        for tree, near, far, gap in rows_of(onward.filter(pc.is_in(onward["near"], nears))):
+            if near is None:
+                found.discard(tree)
+            elif is_meant(near, far, gap):
+                found.add(tree)
+
+        heads = self.where("heads", "address", names).filter(has_gap)
+        parents = self.where("heads", "id", heads["parent"].unique())
+        before = dict(rows_of(parents.select(["id", "address"])))
+        rows = rows_of(heads.select(["id", "parent", "address", "gap"]))
+        ids = later = [id for id, parent, *step in rows if is_meant(before.get(parent), *step)]
+        while later := later and self.where("heads", "parent", later)["id"].to_pylist():
+            ids = ids + later
+        joins = self._joins(self.where("joins", "head", ids)["tree"].unique().to_pylist())
+        is_joined = pc.is_in(joins["head"], pa.array(ids, pa.int64()))
+        found.update(joins["tree"].filter(is_joined).unique().to_pylist())
+        return {tree for tree in found if self.is_written[tree]}
 
     def _joins(self, trees: Collection[int]) -> pa.Table:
         joins = self.where("joins", "tree", [*trees])
@@ -134,5 +169,5 @@ class Ledger:
         return joins.filter(pc.greater_equal(joins["head"], 0))
 
 
-def _rows(table: pa.Table | None) -> Iterable[Any]:
+def rows_of(table: pa.Table | None) -> Iterable[Any]:
     return zip(*(column.to_pylist() for column in table.columns), strict=True) if table else ()

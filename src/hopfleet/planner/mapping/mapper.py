@@ -1,9 +1,10 @@
 """Some blocks, from their census to their trees, with one graph for all of them."""
 
 from collections import deque
-from collections.abc import Callable, Container, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from itertools import count
 
+from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Findings
 from hopfleet.core.job import Job
 from hopfleet.core.tasks import Group, Turnstile
@@ -24,7 +25,7 @@ from hopfleet.planner.tracing.tracer import Stage, Tracer
 
 class Mapper:
     """Of so many `targets`. Those that are `placed` keep their trees. If it `replaces` others,
-    their rows are taken back."""
+    their rows are taken back. `outdate` hears of the prefixes whose trees rest on a former end."""
 
     def __init__(
         self,
@@ -32,12 +33,13 @@ class Mapper:
         census: Census,
         saved: Findings,
         targets: int,
-        placed: Container[int] = (),
+        outdate: Callable[[Iterable[int]], None],
+        placed: Mapping[int, Address] = {},
         *,
         replaces: bool,
     ) -> None:
-        self.tracer, self.census = tracer, census
-        self._crew = crew = Crew(tracer, census, Spanning(tracer), Spines(tracer), placed)
+        self.tracer, self.census, self.outdate = tracer, census, outdate
+        self._crew = crew = Crew(tracer, census, Spanning(tracer), Spines(tracer), placed, outdate)
         self.leads = crew.leads
         self.absentees = Absentees(tracer, crew.spanning, crew.spines, saved)
         self._targets, self._replaces = targets, replaces

@@ -2,14 +2,14 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Container, Hashable, Iterable
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import chain, compress
 from typing import TypeAlias
 
-from hopfleet.core.addresses import is_identity
+from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.findings import Ending
 from hopfleet.core.tasks import Future, Group, Task
 from hopfleet.maps.arrays import NONE
@@ -23,6 +23,7 @@ from hopfleet.planner.probing import Unsent
 from hopfleet.planner.steps.past_targets import look_past_targets
 from hopfleet.planner.steps.spanning import Spanning
 from hopfleet.planner.steps.spines import Spines
+from hopfleet.planner.steps.uplinks import count_uplinks
 from hopfleet.planner.tracing.leads import Leads, note_ends
 from hopfleet.planner.tracing.tracer import Stage, Tracer
 
@@ -46,7 +47,8 @@ class Crew:
     census: Census
     spanning: Spanning
     spines: Spines
-    placed: Container[int]  # prefixes that a predecessor has put in a tree
+    placed: Mapping[int, Address]  # prefixes that a predecessor has put in a tree, and last hops
+    outdate: Callable[[Iterable[int]], None]
 
     @cached_property
     def table(self) -> Table:
@@ -79,6 +81,8 @@ class Origin:
         self._homes: dict[_Kind, Task[Route | None]] = {}
         self._founded: list[tuple[Route | Site | None, Task[Route]]] = []  # for whose strangers
         self._joined: dict[int, tuple[int, End]] = {}
+        # Leaders whose trees may still hold: both last hops, and whether two vantages met them.
+        self._revised: list[tuple[int, Address, Address, bool]] = []
         self._work = Group(crew.tracer.tasks)
         self._batches = self._moves = 0  # under way: from the census, and from class to class
         self._fit: set[Interface] = set()  # last hops with a prefix that is fit to lead
@@ -124,9 +128,14 @@ class Origin:
             await recalled
         for route in self.routes:
             await route.own.written
+        if any(k.place.hop <= constants.OWN_HOPS for each, *_ in self._homes for k in each.tests):
+            await self._tracer.tasks.gather(
+                count_uplinks(self._tracer, k.tree) for k in self.routes
+            )
         for prefix in chain(*self._waiting.values()):  # each leads a tree, and so can lead no other
             if prefix not in self._joined:
                 self._tracer.prober.note("members", prefix, prefix)
+        self._crew.outdate(self._moved_leaders())
         self._look_around(list(self._unexplored))
 
     def _look_around(self, prefixes: list[int]) -> None:
@@ -148,6 +157,8 @@ class Origin:
             self._tracer.tasks.resolve(self._has_ends, None)
 
     def _on_end(self, prefix: int, end: End) -> None:
+        if end.last_hop:
+            self._revise(prefix, end.last_hop, end)
         if end.ending in _FITNESS and end.last_hop and prefix not in self._crew.placed:
             self._ends[prefix] = self._unexplored[prefix] = end
             self._fresh.append(prefix)
@@ -161,6 +172,29 @@ class Origin:
                 self._tracer.tasks.resolve(self._has_ends, None)
         elif prefix == self._first_leader:
             self._first_leader = None
+
+    def _revise(self, prefix: int, last_hop: Address, end: End) -> None:
+        """Undo what rests on another last hop, in the batch that has the new one."""
+        crew, known = self._crew, self._ends.get(prefix)
+        former = known.last_hop if known else crew.placed.get(prefix)
+        if former is None or crew.census.router(former) == crew.census.router(last_hop):
+            return
+        leads = prefix in self._destination.leaders
+        if leads and known and (known.hop == end.hop or known.vantage != end.vantage):
+            self._revised.append((prefix, former, last_hop, known.vantage != end.vantage))
+        elif leads or prefix in crew.placed:
+            crew.outdate([prefix])
+        elif self._joined.pop(prefix, None):  # it is in no tree until it has been placed again
+            self._tracer.prober.note("members", prefix, prefix)
+
+    def _moved_leaders(self) -> Iterator[int]:
+        """By now two last hops may have proved to be one router, or the former to be no prefix's:
+        it only stops some vantages, as the tree shows."""
+        router = self._crew.census.router
+        for prefix, former, last_hop, may_be_stop in self._revised:
+            is_stop = may_be_stop and all(end.last_hop != former for end in self._ends.values())
+            if not is_stop and router(former) != router(last_hop):
+                yield prefix
 
     def _can_begin(self) -> bool:
         if (leader := self._first_leader) is not None and leader not in self._ends:

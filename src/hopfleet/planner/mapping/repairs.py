@@ -2,7 +2,6 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
-from contextlib import suppress
 from typing import Any
 
 import numpy as np
@@ -15,7 +14,6 @@ from hopfleet.planner.changes.answers import Answers
 from hopfleet.planner.changes.ledger import Ledger
 from hopfleet.planner.changes.rerouting import Rerouting
 from hopfleet.planner.mapping.mapper import Mapper
-from hopfleet.planner.probing import Unsent
 from hopfleet.planner.steps.sample import Sample
 from hopfleet.planner.tracing.tracer import Tracer
 
@@ -45,7 +43,7 @@ class Repairs:
         self._walked: set[int] = set()
         self._begun: dict[int, int] = {}  # by prefix, the last id before its last repair
         self._identities: dict[Address, Address] = {}
-        self._is_catching_up = False
+        self._is_catching_up = self._is_busy = False
         self.running: dict[Mapper, int] = {}  # with how many prefixes each traces again
         self.ended = 0
 
@@ -58,6 +56,7 @@ class Repairs:
         """Their results up to this id are outdated, or all so far."""
         for prefix in sorted(self._retraceable(prefixes)):
             self._prober.note("outdated", prefix, until or self._ledger.last_id)
+            self._is_busy = True
             if until is None:
                 self._moved.add(prefix)
 
@@ -82,6 +81,10 @@ class Repairs:
         is_outdated = any(outdated.get(k, 0) > self._begun.get(k, 0) for k in (tree, base))
         return is_outdated or base in self._rerouted
 
+    def has_work(self, ended: int) -> bool:
+        """Whether any repair is due, under way or over, but for the first so many."""
+        return self._is_busy or bool(self.running) or ended < self.ended
+
     def advance(self) -> bool:
         """Start the checks and repairs that are due. The ledger and the answers must be up to date.
         Whether any is under way, or still to come."""
@@ -92,6 +95,7 @@ class Repairs:
         due = (self._blocks[k] for k in (*outdated, *self._rerouted) if self._is_done[k])
         if (blocks := {block[0]: block for block in due}) and not self._is_catching_up:
             self._start(sorted(blocks.values(), key=len, reverse=True), outdated)
+        self._is_busy = bool(blocks)
         return bool(blocks or has_more or self.running) or not self._rerouting.work.is_idle
 
     async def catch_up(self, *, is_early: bool = False) -> None:
@@ -125,7 +129,9 @@ class Repairs:
         struck = outdated.intersection(prefixes) - self._moved
         self._moved.difference_update(prefixes)
         tracer = self._new_tracer(passages, has_met_outage=bool(ledger.is_written[[*struck]].any()))
-        mapper = Mapper(tracer, self._main.census, _NOTHING, len(prefixes), replaces=True)
+        mapper = Mapper(
+            tracer, self._main.census, _NOTHING, len(prefixes), self._main.outdate, replaces=True
+        )
         self._is_done[np.concatenate(blocks)], self.running[mapper] = False, len(prefixes)
         self._main.absentees.hand_over(classes, mapper.absentees, without=(whole := set(prefixes)))
         for prefix in prefixes:
@@ -153,8 +159,7 @@ class Repairs:
             mapper.start([part for part in parts if part], note_retraced)
             walks = mapper.absentees.catch_up(trusted, tracer.at_once)
             sample = self._sample.trace_again(is_outdated)
-            gaps = self._prove_gaps(tracer, [k for k in passages if k["prefix"] in whole])
-            await tracer.tasks.gather([gaps, mapper.finish(), walks, sample])
+            await tracer.tasks.gather([mapper.finish(), walks, sample])
             await tracer.tasks.gather([mapper.leads.finish(), tracer.pairings.finish()])
             await self._ledger.updated()
             self._main.absentees.adopt(mapper.absentees)
@@ -193,19 +198,3 @@ class Repairs:
             kept = set[Address]().union(*map(rows.spine, rows.joins.keys() - vantages))
             for near in filter(kept.__contains__, rows.onward):
                 note("onward", name, near, *rows.onward[near])
-
-    async def _prove_gaps(self, tracer: Tracer, passages: list[dict[str, Any]]) -> None:
-        """Silences that were proved toward these may be an outage's, and serve other trees."""
-
-        async def prove(row: dict[str, Any]) -> None:
-            flow = tracer.flows.steady(row["vantage"], row["prefix"], 0)
-            flow.target, flow.number = row["target"], row["flow"]
-            with suppress(Unsent):
-                for hop in range(row["hop"] - row["gap"] - 1, row["hop"] + 1):
-                    await tracer.ask(flow, hop, (), "prove")
-                await tracer.proving.prove_all(flow)
-
-        gaps = {(row["near"], row["far"], row["gap"]): row for row in passages if row["gap"]}
-        tracer.proving.proven.difference_update(gaps)
-        doubted = self._main.tracer.proving.doubted
-        await tracer.tasks.gather(prove(row) for pair, row in gaps.items() if pair not in doubted)

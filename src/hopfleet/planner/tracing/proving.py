@@ -1,7 +1,7 @@
 """The extra probes that let `topology` accept or doubt a pair of hops."""
 
 from collections import Counter, OrderedDict
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from copy import copy
 from dataclasses import dataclass, field, replace
 from functools import cache
@@ -20,6 +20,7 @@ from hopfleet.topology import rules
 from hopfleet.topology.links import Links
 
 Pair: TypeAlias = tuple[Address, Address, int]  # near, far, and the silent hops between them
+Gap: TypeAlias = tuple[Address | None, Address | None, int]  # as in `gaps`
 
 # The hotter end's share of the repeats. Equal shares could fall in step with a balancer that takes
 # turns. With less than the second, the other end's repeats would grow out of proportion.
@@ -46,6 +47,19 @@ def _is_early(result: Result | None, address: Address) -> bool:
     if result is None or result.responder != address:
         return False
     return bool(rules.arrived_expired(result.outcome, result.quoted_hop_limit))
+
+
+def _gaps_in(flow: Flow, hops: range) -> Iterator[tuple[Gap, range]]:
+    """Each run of silence that begins at one of these hops, and that the flow got past."""
+    heard = {
+        hop: k.responder
+        for hop, k in flow.results.items()
+        if k.responder == k.target or rules.is_hop(k.outcome, k.code, k.quoted_hop_limit)
+    }
+    ends = {0: None} | {hop: None if k == flow.target else k for hop, k in sorted(heard.items())}
+    for near, far in pairwise(ends):
+        if (run := range(near + 1, far)) and run[0] in hops:
+            yield (ends[near], ends[far], len(run)), run
 
 
 class _Sighting(NamedTuple):
@@ -124,6 +138,7 @@ class Proving:
     def __init__(self, prober: Prober, inventory: Iterable[Router] = ()) -> None:
         self.proven: set[Pair] = set()
         self.doubted: set[Pair] = set()  # seen by a flow that takes several paths, and not proven
+        self.lasted: set[Gap] = set()  # gaps that some flow has met again after an outage's time
         self.links: Links[Address] = Links()  # the proven pairs without a gap
         self.wavering: set[Address] = set()  # the ends of pairs that were ever doubted
         self.unsteady: set[int] = set()  # vantages that have seen an end waver
@@ -144,7 +159,6 @@ class Proving:
         self._failures: Counter[Pair] = Counter()
         self._light: dict[Pair, _Sighting] = {}  # this shard's, proven while they were not suspect
         self._light_at: dict[Address, list[Pair]] = {}
-        self._gaps: list[_Sighting] = []  # that this shard has proved, and not asked again
         self._reviews = Group(prober.tasks)
 
     async def prove(self, flow: Flow, near_hop: int, far_hop: int) -> bool:
@@ -178,12 +192,21 @@ class Proving:
         """The links of a flow that was asked hop by hop."""
         answered = sorted(hop for hop, result in flow.results.items() if result.responder)
         await self._prober.tasks.gather(self.prove(flow, *hops) for hops in pairwise(answered))
+        self.note_silences(flow, range(1, max(answered, default=0)))  # the map shows this very flow
+
+    def note_silences(self, flow: Flow, hops: range) -> None:
+        """Have those that begin at these hops asked again, an outage later."""
+        for gap, run in _gaps_in(flow, hops):
+            self._note_silence(gap, flow, run)
 
     async def bear_out(self, flow: Flow, hops: range) -> bool:
         """Whether the silent ones of these hops stay so, where others have no identity and so
         end no link. Any answer is added to the flow's, and the builder judges the rest."""
         prober, again = self._prober, flow.again()
         silent = [hop for hop in hops if not flow.results[hop].responder]
+        gaps = [each for each in _gaps_in(flow, hops) if each[0] not in self.lasted]
+        for gap, _ in gaps:
+            prober.note("gaps", *gap, None)
         for _ in range(rules.silences_needed(suspect=True)):
             pause = prober.sleep(constants.REFILL_S / 2)
             asked = [
@@ -200,6 +223,8 @@ class Proving:
                 result = await prober.probe(again, hop, [], ("prove", "ends"))
                 if not result or result.responder:
                     break
+        for gap, run in gaps:
+            self._note_silence(gap, flow, run)
         return True
 
     def follow(self, rows: Sequence[Row]) -> None:
@@ -231,9 +256,7 @@ class Proving:
         return other
 
     async def finish(self) -> None:
-        """Ask the silences again, and wait for the proofs that new suspicions have reopened."""
-        gaps, self._gaps[:] = self._gaps[:], []
-        await self._prober.tasks.each(gaps, self._ask_again, min(len(gaps), constants.MOST_WALKS))
+        """Wait for the proofs that new suspicions have reopened."""
         await self._reviews.finish()
 
     def _twins(self, pair: Pair) -> list[Pair]:
@@ -300,11 +323,16 @@ class Proving:
         vantage = sighting.flow.vantage
         # What follows branches of unequal length wavers too, however far on.
         tainted = any((vantage, each.responder) in self.wavering_from for each in results.values())
+        if is_young := sighting.silent_hops and pair not in self.lasted:
+            self._prober.note("gaps", *pair, None)
         if not await self._stays_silent(pair, sighting, results):
             return False
         if not await self._outlasts_limit(pair, sighting, results):
             return False
-        if not await self._ends_repeat(pair, sighting, results, tainted):
+        holds = await self._ends_repeat(pair, sighting, results, tainted)
+        if is_young and (holds or pair in self.doubted):
+            self._note_silence(pair, sighting.flow, sighting.silent_hops)
+        if not holds:
             return False
         if pair not in self.proven:
             self._note(pair, sighting.flow, sighting.near_hop, per_packet=False)
@@ -313,7 +341,6 @@ class Proving:
                 self._light_at.setdefault(near, []).append(pair)
                 self._light_at.setdefault(far, []).append(pair)
             self._add_proven(pair)
-            self._gaps += [sighting] * bool(sighting.silent_hops)
         sighting.flow.results.clear()
         return True
 
@@ -350,24 +377,9 @@ class Proving:
             self._lossy_after[pair[0]] = router
         return not heard and None not in got
 
-    async def _ask_again(self, sighting: _Sighting) -> None:
-        """A router that was overdrawn all through a proof answers once the round has calmed down.
-        The links to and from it then refute the gap."""
-        prober, flow = self._prober, replace(sighting.flow, results={})
-        asked = []
-        for turn in range(constants.PROBE_TRIES if flow.vantage in prober.alive else 0):
-            await prober.sleep(constants.REFILL_S * bool(turn))
-            asked += [
-                prober.probe(flow, hop, [(None, 0.9)], ("prove", "silence"))
-                for hop in sighting.silent_hops
-            ]
-        heard = {k.hop_limit: k for each in asked if (k := await each) and router_of(k)}
-        ends = [sighting.near_hop, sighting.silent_hops.stop] if heard else []
-        for hop in ends:
-            await prober.probe(flow, hop, [], ("prove", "ends"))
-        flow.results.update(heard)
-        for hops in pairwise(sorted([*ends, *heard])):
-            await self.prove(flow, *hops)
+    def _note_silence(self, gap: Gap, flow: Flow, hops: range) -> None:
+        name = flow.vantage, flow.prefix, flow.purpose, flow.target, flow.number
+        self._prober.note("silences", *gap, *name, list(hops), self._prober.now)
 
     async def _outlasts_limit(
         self, pair: Pair, sighting: _Sighting, results: dict[int, Result]

@@ -77,7 +77,10 @@ class Walk:
     async def _holds(self, last: _Leg) -> bool:
         if last.far is not self._graph.end or last.hop is None:
             return True
-        return await self._reading.is_true_end(last.near, last.hop, len(last.between))
+        holds = await self._reading.is_true_end(last.near, last.hop, len(last.between))
+        if holds and (goal := self._tree.goal) and last.near.node is not goal.node:
+            self._tracer.proving.note_silences(self._flow, range(last.hop + 1, last.hop + 2))
+        return holds
 
     def _will_do(self, leg: _Leg, insist: bool) -> bool:
         """Behind a per-packet balancer nothing can be proved, and a doubted link beats none."""
@@ -240,8 +243,8 @@ class Walk:
     def _gap(
         self, near: Interface, far: Interface, between: Between, hop: int
     ) -> Task[bool] | None:
-        """The test of a new silence beside a router without an identity."""
-        if None not in between or not any(between) or _equivalent(near, far, between):
+        """The test of a new silence at the start, or beside a router without an identity."""
+        if None not in between or (hop and not any(between)) or _equivalent(near, far, between):
             return None
         hops = range(hop + 1, hop + 1 + len(between))
         return self._tracer.tasks.spawn(self._tracer.proving.bear_out(self._flow, hops))

@@ -1,0 +1,147 @@
+"""A silence in mid-path is a gap only once its own flow has met it again, an outage later.
+
+Trees take it at once, in every shard. If it then falls, all that show it are traced again. Only
+saved rows are read, so a successor owes what its predecessor did.
+"""
+
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
+from itertools import pairwise
+from typing import NamedTuple
+
+from hopfleet.core.addresses import Address
+from hopfleet.core.findings import RECHECK, Findings, Purpose
+from hopfleet.core.probes import Outcome, Result
+from hopfleet.core.tasks import Group
+from hopfleet.planner import constants
+from hopfleet.planner.changes.ledger import Ledger, rows_of
+from hopfleet.planner.probing import Flow, Row, Unsent
+from hopfleet.planner.tracing.proving import Gap
+from hopfleet.planner.tracing.tracer import Tracer
+from hopfleet.topology import outages
+
+
+class _Silence(NamedTuple):
+    """A row of `silences`."""
+
+    near: Address | None
+    far: Address | None
+    gap: int
+    vantage: int
+    prefix: int
+    purpose: int
+    target: Address
+    flow: int
+    hops: list[int]
+    since: float
+
+
+class Gaps:
+    """`outdate` hears of the prefixes to trace again."""
+
+    def __init__(
+        self,
+        tracer: Tracer,
+        ledger: Ledger,
+        saved: Findings,
+        outdate: Callable[[Iterable[int]], None],
+    ) -> None:
+        self._tracer, self._prober = tracer, tracer.prober
+        self._ledger, self._outdate = ledger, outdate
+        self._lasted, self._fallen = tracer.proving.lasted, set[Gap]()
+        self.awaited: set[Gap] = set()  # some shard may still find them untrue
+        self._has_news = False
+        self.checks = Group(tracer.tasks)
+        silences = (_Silence(*row) for row in rows_of(saved["silences"]))
+        self._start({(*each[:-2], *each.hops): each for each in silences}.values())
+
+    def read(self, batch: Findings) -> None:
+        """One of this shard's."""
+        self._start(_Silence(*row) for row in rows_of(batch.get("silences")))
+        self.follow(list(rows_of(batch.get("gaps"))))
+        self._has_news |= "trees" in batch or "retraced" in batch
+
+    def follow(self, rows: Sequence[Row]) -> None:
+        """Take any shard's `gaps` rows, in any order."""
+        for near, far, length, has_lasted in rows:
+            if (gap := (near, far, length)) in self._lasted:
+                continue
+            if has_lasted is None:
+                self.awaited.add(gap)
+            elif has_lasted:
+                self._lasted.add(gap)
+                self._fallen.discard(gap)
+                self.awaited.discard(gap)
+            else:
+                self._fallen.add(gap)
+                self._tracer.proving.proven.discard(gap)
+                self._has_news = True
+
+    @property
+    def may_strike(self) -> bool:
+        """Whether a tree may show a fallen gap, unknown to `outdate`."""
+        return self._has_news and bool(self._fallen)
+
+    def strike(self) -> None:
+        """Outdate those trees. A step borrows its gap from any link to the same address."""
+        if self.may_strike:
+            vouched = {gap[1:] for gap in self._lasted}
+            ends = {gap[1:] for gap in self._fallen} - vouched
+            fars = {far for _, far, _ in self._fallen}
+            trees = self._ledger.showing(fars, lambda gap: gap in self._fallen or gap[1:] in ends)
+            self._outdate(trees - self._ledger.outdated.keys())
+        self._has_news = False
+
+    def _start(self, silences: Iterable[_Silence]) -> None:
+        for each in silences:
+            if each.since is not None:
+                self.checks.start(self._check(each))
+
+    async def _check(self, silence: _Silence) -> None:
+        prober = self._prober
+        await prober.until(outages.due(silence.since))
+        heard = await self._ask_again(silence)
+        if heard:
+            await self._bridge(silence)
+        prober.note("gaps", *silence[:3], heard == [])
+        prober.note("silences", *silence[:-1], None)
+        if heard != []:  # its search may have stopped at the gap, or a watched trace may show it
+            self._outdate([silence.prefix])
+
+    async def _ask_again(self, silence: _Silence) -> list[Result] | None:
+        """The routers' replies from inside it. None if its flow no longer gets to its far end, so
+        that silence tells nothing."""
+        prober, flow, turns = self._prober, self._flow(silence, Purpose.SAMPLE), 0
+        until, far_hop = outages.due(prober.now), silence.hops[0] + silence.gap
+        likely = dict.fromkeys(silence.hops) | {far_hop: silence.far}
+        while turns < constants.PROBE_TRIES:
+            pause = prober.sleep(constants.REFILL_S)
+            asked = [
+                prober.probe(flow, hop, [(k, 0.9)], (RECHECK, "gap", not k), constants.LATE_REPLY_S)
+                for hop, k in (likely.items() if flow.vantage in prober.alive else ())
+            ]
+            replies = [result for each in asked if (result := await each) and result.responder]
+            inside = [each for each in replies if each.hop_limit != far_hop]
+            if heard := [each for each in inside if each.outcome is Outcome.TIME_EXCEEDED]:
+                return heard
+            if replies and not inside:
+                turns += 1
+            elif prober.now > until:
+                return [] if turns else None
+            await pause
+        return []
+
+    async def _bridge(self, silence: _Silence) -> None:
+        """Prove the links that take its place, so that later walks do not infer it."""
+        tracer, flow = self._tracer, self._flow(silence, Purpose(silence.purpose))
+        hops = range(max(silence.hops[0] - 1, 1), silence.hops[0] + silence.gap + 1)
+        with suppress(Unsent):
+            met = {hop: at for hop in hops if (at := await tracer.ask(flow, hop, (), "prove"))}
+            for near, far in pairwise(met):
+                if far == near + 1 and await tracer.proving.prove(flow, near, far):
+                    tracer.graph.link(met[near], met[far], ())
+
+    def _flow(self, silence: _Silence, purpose: Purpose) -> Flow:
+        flow = self._tracer.flows.steady(silence.vantage, silence.prefix, 0)
+        flow.target, flow.number, flow.purpose = silence.target, silence.flow, purpose
+        return flow

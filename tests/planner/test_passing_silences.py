@@ -1,0 +1,90 @@
+"""Routers that forward, but send no error for less long than an outage lasts. None is silent."""
+
+from dataclasses import replace
+
+import pytest
+
+from hopfleet.core.job import Settings
+from hopfleet.lab.audit import audit
+from hopfleet.lab.emulator import Routers
+from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.lab.emulator.tables import Fate
+from hopfleet.lab.simulator import Conditions, Incident, Mishap
+from hopfleet.maps.build import build
+from tests.shard.test_deep_outages import check_whole
+from tests.support.scripted import Round
+
+QUIET_S = 37
+
+
+def drawn(fate=Fate.ANSWERS):
+    return Drawing().sites("core hub far a# b# c# edge#", 3, 6, [fate])
+
+
+def hush(monkeypatch, routers, at_s=0, for_s=QUIET_S):
+    """Each one's silence begins with the first probe that it should answer from `at_s` on."""
+    draft, began = Routers.draft, {}
+
+    def quiet(self, vantage, method, target, label, ports, hop_limit, sent_s):
+        answer = draft(self, vantage, method, target, label, ports, hop_limit, sent_s)
+        # The audit asks at time 0 how paths truly end.
+        is_on = answer and sent_s > 0 and sent_s >= self._began_s + at_s
+        if is_on and answer.router in routers and answer.responder != target:
+            return None if sent_s < began.setdefault(answer.router, sent_s) + for_s else answer
+        return answer
+
+    monkeypatch.setattr(Routers, "draft", quiet)
+
+
+@pytest.fixture
+def play(monkeypatch, tmp_path):
+    def play(drawing, quiet, *incidents, shards=1, watched=()):
+        network = drawing.network()
+        hush(monkeypatch, drawing.routers(quiet))
+        job = replace(network.job(settings=Settings(shards=shards)), watched=watched)
+        conditions = Conditions(incidents=incidents)
+        return Round(network, job, tmp_path / "map", drawing.names, conditions=conditions)
+
+    return play
+
+
+@pytest.mark.parametrize("fate", [Fate.ANSWERS, Fate.DARK])
+@pytest.mark.parametrize("quiet", ["b0", "a# b#", "core", "gw0", "gw0 up0", "edge#"])
+def test_a_quiet_router_is_on_all_its_paths(play, quiet, fate):
+    check_whole(play(drawn(fate), quiet))
+
+
+@pytest.mark.parametrize("crash_s", [10, 20, 39, 50, 60])
+def test_a_successor_asks_again_too(play, crash_s):
+    check_whole(play(drawn(), "b#", Incident(crash_s, Mishap.CRASH, "shard")))
+
+
+def test_other_shards_trace_again_what_they_took_from_one(play):
+    check_whole(play(drawn(), "hub", Incident(0, Mishap.PAUSE, "shard", 1, 3), shards=3))
+
+
+@pytest.mark.parametrize("traits", [{"silent": True}, {"answers_from": "fe80::1"}])
+def test_a_quiet_router_beside_an_odd_one(play, traits):
+    check_whole(play(drawn().set("a#", **traits), "b#"))
+
+
+def test_a_watched_pair_shows_it_too(play):
+    check_whole(play(drawn(), "b# edge1", watched=[(0, prefix) for prefix in range(18)]))
+
+
+@pytest.mark.parametrize("gone", range(3))
+def test_another_vantage_bears_out_the_gaps_of_one_that_has_left(play, gone):
+    leaving, n = Incident(35, Mishap.CRASH, "agent", gone, 3_600), (gone + 1) % 3
+    result = play(drawn().set("b#", silent=True), "", leaving).check_promises()
+    for k in range(3):
+        assert result.path(n, 6 * k) == f"gw{n} up{n} core hub far a{k} * c{k} edge{k}"
+
+
+@pytest.mark.parametrize("quiet", ["edge0 edge1 b2", "gw0 up0"])
+def test_a_cancel_publishes_no_silence_that_has_yet_to_last(play, tmp_path, quiet):
+    run = play(drawn(), quiet).run
+    for cut in range(1, len(run.batches), len(run.batches) // 12):
+        build(run.job, run.batches[:cut], tmp_path / str(cut), 1, 0, 60, cancelled=True)
+        score = audit(run.network, tmp_path / str(cut), run.counters, pairs=54)
+        assert score.targets.false_last_hops == score.links.false == 0
+        assert score.false_silent_hops == score.paths.misplaced_silent == 0
