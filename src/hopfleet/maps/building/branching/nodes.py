@@ -178,7 +178,9 @@ def _reply_sources(
     kept[kept] = _in_common(views, a[kept], b[kept]) == 0
     few = kept & (viewers[a] + viewers[b] < LEAST_VIEWERS)
     few[few] = _in_common(way_out, a[few], b[few]) == 0
-    kept[few] = _flows(index.replies, np.stack([a[few], b[few]])).sum(axis=0) >= LEAST_VIEWERS
+    # One time in eight, a balancer deals that many flows by vantage. So those need a second sign.
+    least = np.where(is_one[few], LEAST_VIEWERS, 2 * LEAST_VIEWERS)
+    kept[few] = _flows(index.replies, np.stack([a[few], b[few]])).sum(axis=0) >= least
     a, b, is_one = a[kept], b[kept], is_one[kept]
     # The budget joins routers on slight signs, so common ways out count for more.
     common = _in_common(way_out, a, b)
