@@ -16,7 +16,6 @@ from hopfleet.maps.reader import Map
 from hopfleet.planner.allowance import Allowance
 from hopfleet.planner.probing import Flows
 from tests.support.census import Count
-from tests.support.known import known_issue
 from tests.support.scripted import Round
 
 ENDINGS = {
@@ -139,9 +138,7 @@ def retraced(result):
 
 @pytest.mark.parametrize(("at_s", "crash_s"), [(0, None), (3, None), (42, None), (0, 25)])
 @pytest.mark.parametrize("kind", KINDS)
-def test_the_map_keeps_nothing_of_an_outage(request, disturb, tmp_path, kind, at_s, crash_s):
-    if kind == "loop" and at_s < 42:
-        request.applymarker(known_issue("A passing loop leaves its way back"))
+def test_the_map_keeps_nothing_of_an_outage(disturb, tmp_path, kind, at_s, crash_s):
     network = (drawing := sites()).network()
     disturb(network, kind, range(8), 4, at_s)
     crashes = [Incident(crash_s, Mishap.CRASH, "shard")] * bool(crash_s)

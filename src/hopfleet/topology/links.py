@@ -28,6 +28,10 @@ class Links(Generic[Node]):
         """Whether a router is known between the two, as when branches differ in length."""
         return near in self.fars and not self.fars[near].isdisjoint(self.nears.get(far, _NOTHING))
 
+    def leads_back(self, near: Node, far: Node) -> bool:
+        """Whether the pair closes a loop of two or three addresses."""
+        return near in self.fars.get(far, _NOTHING) or self.is_shortcut(far, near)
+
     def shortcuts_past(self, near: Node, far: Node) -> Iterator[tuple[Node, Node]]:
         """The links that are shortcuts because of this one."""
         yield from ((before, far) for before in self.nears[far] & self.nears.get(near, _NOTHING))

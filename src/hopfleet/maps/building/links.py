@@ -61,6 +61,8 @@ def judge(
     # So is a link that was proved by another way into the same router.
     by_router = link_key(router[near], far, gap)
     proven |= open_ & ~wavers & np.isin(by_router, by_router[proven])
+    # A link that only outdated flows met was true at its time, unless it closed a passing loop.
+    proven &= ~test(links.leads_back, proven & (seen.vantages == 0))
 
     # Where a router is known to answer in a gap, it may be the one that went unheard.
     least_gap = np.full(len(book), gap.max(initial=0))
