@@ -253,6 +253,7 @@ def test_two_branches_in_a_row_make_the_flow_with_the_least_silence(sketch, tmp_
 def test_a_silence_says_whether_the_pair_met_it(sketch, tmp_path):
     measure(sketch, 0, [1, None, 3, 4])
     sketch.add("members", 1, 0)
+    sketch.hop(0, 1, 3, 3)
     own, like = (route.hops[1] for route in routes(sketch.build(tmp_path), [0, 0], [0, 1]))
     silent = {"hop": 2, "addresses": (), "evidence": "silent"}
     assert msgspec.to_builtins([own, like]) == [silent | {"met": True}, silent | {"placed": True}]

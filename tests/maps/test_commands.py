@@ -35,7 +35,7 @@ def test_pairs_are_answered_in_order(run, tmp_path):
         "prefix": prefix(1),
         "hops": [
             {"hop": 1, "addresses": [ip(1)], "evidence": "inferred", "support": support},
-            {"hop": 2, "addresses": [], "evidence": "silent", "placed": True},
+            {"hop": 2, "addresses": [], "evidence": "silent"},
             {"hop": 3, "addresses": [ip(2), ip(7)], "evidence": "inferred", "support": support},
             {"hop": 4, "addresses": [ip(3)], "evidence": "inferred", "support": support},
         ],

@@ -47,10 +47,11 @@ def test_a_hop_has_the_support_of_its_least_supported_address(sketch, tmp_path, 
 
 
 def test_a_silence_says_whether_its_distance_was_measured(sketch, tmp_path):
+    """A prefix may be in the wrong tree, so that tree's results place nothing."""
     found = routes(sketch.build(tmp_path), [0, 0, 1], [0, 1, 1])
     assert [(k.hops[4].evidence, k.hops[4].met, k.hops[4].placed) for k in found] == [
         ("silent", True, False),
-        ("silent", False, True),
+        ("silent", False, False),
         ("silent", False, False),
     ]
 

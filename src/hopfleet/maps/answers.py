@@ -36,7 +36,7 @@ class Hop(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     addresses: tuple[str, ...]
     evidence: Evidence
     met: bool = False  # a silence that this vantage measured toward this prefix
-    placed: bool = False  # any other silence whose distance this vantage's own results show
+    placed: bool = False  # any other silence whose distance this pair's own results show
     support: Support | None = None
 
 

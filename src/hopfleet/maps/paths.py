@@ -35,7 +35,7 @@ class Paths:
     branch_cells: Array  # flat positions in `cells`, in order
     branches: Array  # a further address at each
     doubted: Array  # flat positions of the unknown cells that a link has as silent
-    placed: Array  # and of the silent ones whose distance the vantage's own results show
+    placed: Array  # and of the silent ones whose distance the pair's own results show
     support: Array  # by hop: the key (scope, flows), or NONE
 
 

@@ -193,6 +193,7 @@ static Silences judge_silences(const Listing *path, const Results results[3]) {
     if (dead && (path->p->tree == path->p->own || unheard(path) & unreached))
         against |= dead & unreached;
     sure &= ~(dead & unreached);
+    Columns placed = silent & sure & own->placed; /* the rest are only as right as its tree */
     Columns later = in_later_turns(path, results, path->p->tree);
     sure |= (tree->placed | (tree->missed & inner)) & ~(against | later);
     against |= astray(path, tree->heard) | answered | (dead & unreached);
@@ -203,5 +204,5 @@ static Silences judge_silences(const Listing *path, const Results results[3]) {
     if (doubted && !is_shifted(path, tree->heard) && !is_shifted(path, base->heard))
         doubted &= against | disputed(path) | dead | ~path->planned |
                    (bypassed & rivalled(path, path->listed));
-    return (Silences){missed & first, silent & sure, doubted};
+    return (Silences){missed & first, placed, doubted};
 }

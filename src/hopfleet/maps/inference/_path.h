@@ -7,7 +7,7 @@ typedef struct {
     Cells cells;
     List branches;    /* the sightings of further addresses, in order */
     Columns measured; /* the vantage got all its addresses, or its silence, toward the prefix */
-    Columns placed;   /* silent ones whose distance the vantage's own results show */
+    Columns placed;   /* silent ones whose distance the pair's own results show */
     Columns doubted;  /* unknown ones that a link has as silent */
 } Path;
 
