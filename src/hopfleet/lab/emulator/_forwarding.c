@@ -8,11 +8,11 @@
 enum { MAX_BRANCHES = 16, MAX_HOPS = 255, NO_GOAL = 0xFFFF, ICMPV6 = 58 };
 enum { HASH_SOURCE = 1, HASH_LABEL = 2, HASH_PORTS = 4, HASH_ICMP_HEADER = 8, HASH_PACKET = 16 };
 enum { INGRESS, LOOPBACK, TO_DESTINATION, TO_SOURCE };
-enum { FORWARDS_EXPIRED = 1, ZEROES_LABEL = 2 };
+enum { FORWARDS_EXPIRED = 1, ZEROES_LABEL = 2, REFUSES_UNUSED = 4096 };
 enum { DROPS_PROBES = 1, DROPS_TIME_EXCEEDED = 2, RESETS_HOP_LIMIT = 4, LISTED_ONLY = 8,
        REJECTS = 16, GUARDS = 32, BLINDS = 7 };
-enum { UNREACHABLE = 2, LOOP = 3 };
-enum { LISTED_HOST = 1, RESET_HOP_LIMIT = 64 };
+enum { DARK, ANSWERS, UNREACHABLE, LOOP };
+enum { LISTED_HOST = 1, RESET_HOP_LIMIT = 64, ADDRESS_UNREACHABLE = 3 };
 enum { EXPIRED, DELIVERED, ARRIVED };
 enum { CALM, LOOPS, HAS_NO_ROUTE, SWALLOWS };
 
@@ -183,6 +183,8 @@ static PyObject *walk(Forwarder *self, PyObject *args) {
     uint64_t destination = mix(mix(big_endian(target)) + big_endian(target + 8));
     int listed = probed >= 0 || (big_endian(target) == *AT(uint64_t, STARTS, prefix) &&
                                  big_endian(target + 8) == LISTED_HOST);
+    if (!listed && to.fate <= ANSWERS && AT(Router, ROUTERS, to.router)->quirks & REFUSES_UNUSED)
+        to.fate = UNREACHABLE, to.code = ADDRESS_UNREACHABLE;
     int dropping = DROPS_PROBES | (listed ? 0 : LISTED_ONLY) | (probed < 0 ? 0 : GUARDS), passed = 0;
     double delay_s = 0;
     for (int hop = 1, e = from->edge; hop <= MAX_HOPS; hop++) {

@@ -63,6 +63,8 @@ def finish(wiring: Wiring) -> Network:
     announced.routes["asn"] = domains["asn"][announced.routes["domain"]]
     _draw_unlisted_limits(routers, shape, rng.spawn(1)[0], core)
     _draw_odd_sources(routers, announced.prefixes, shape, rng.spawn(1)[0])
+    refusing = _deal(len(routers), rng.spawn(1)[0], {True: shape.refusing_unused})
+    routers["quirks"][refusing > 0] |= int(Quirk.REFUSES_UNUSED)
     network = Network(
         shape,
         wiring.seed,
@@ -181,7 +183,7 @@ def _draw_troubles(numbered: Numbered, shape: Shape, rng: np.random.Generator) -
     routers["drained"] = _deal(count, rng, {True: shape.drained})
     tunnels = rng.random(routers["domain"].max() + 1) < shape.mpls
     routers["mpls"] = tunnels[routers["domain"]] & (routers["first_exit"] == routers["end_edge"])
-    dealt = ~(Quirk.AS_DESTINATION | Quirk.LOWERS_FIRST | Quirk.HOSTS_EXPIRE)
+    dealt = ~(Quirk.AS_DESTINATION | Quirk.LOWERS_FIRST | Quirk.HOSTS_EXPIRE | Quirk.REFUSES_UNUSED)
     routers["quirks"] = _deal(count, rng, dict.fromkeys(dealt, shape.odd_replies))
     routers["mpls"] |= routers["quirks"] == Quirk.BAD_EXTENSION
 

@@ -98,6 +98,7 @@ class Shape(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     mpls: Share = 0.0  # ASes whose inner routers quote a label stack
     odd_replies: Share = 0.0  # routers with each of the quirks
     odd_sources: Share = 0.0  # routers that answer as the target; targets that answer as another
+    refusing_unused: Share = 0.0  # routers that refuse all addresses of a prefix but its target
     blackout_at_s: Annotated[float, Meta(ge=0)] = 10.0  # counted from the first probe
     blackout_s: Annotated[float, Meta(ge=0)] = 0.0  # in which every packet is lost
     # Limits that no inventory lists, as shares of the routers outside the core

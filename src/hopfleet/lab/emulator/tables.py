@@ -66,6 +66,7 @@ class Quirk(IntFlag):
     AS_DESTINATION = 512  # sends Time Exceeded from the probe's destination address
     LOWERS_FIRST = 1024  # as Linux does, before it seeks a neighbour or applies a `reject` rule
     HOSTS_EXPIRE = 2048  # those behind it say Time Exceeded to a hop limit of 1
+    REFUSES_UNUSED = 4096  # at once, all addresses of a prefix but a target that answers or is dark
 
 
 class Filter(IntFlag):
