@@ -34,7 +34,7 @@ def test_a_silence_keeps_its_place_until_no_late_error_can_come():
     for each in requests[:3]:
         each.done, each.value = True, Result(0, Method.UDP, TARGET, 0, 20, Outcome.UNANSWERED)
     assert not discovery.tick(LATE_S - 0.1)
-    discovery.take_passage(requests[0])
+    discovery.take_silence(requests[0])
     assert discovery.tick(LATE_S) == requests[3:]
 
 

@@ -1,13 +1,15 @@
 """Probes that a last hop may be holding while it looks for their target's link address.
 
 When neighbour discovery gives up, the router refuses them all at once, however far apart their
-slots were. So only a few probes that may pass the last hop are unanswered at one address, until
-their prefix has shown that it needs no discovery. Where a refusal is dear, they go one by one,
-since the first may show that the others are free.
+slots were. So only a few probes that may pass the last hop are unanswered at one address. A host's
+answer lifts nothing, since it may go down at any time. A silence that outlasts discovery speaks
+only for the next seconds, and for probes that get as far, since it may be a dead uplink's. Where a
+refusal is dear, they go one by one, since the first may show that the others are free.
 """
 
 import math
 from collections import deque
+from typing import TypeAlias
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import ALIAS, LATE_S
@@ -20,16 +22,23 @@ DISCOVERY_S = 3.0  # RFC 4861
 # Of the burst: at first, and once a bunch has been seen.
 FIRST_PART, HELD_PART = 0.3, 0.2
 UNEVEN_HOPS = 2  # by which another flow's way may be shorter
+DARK_S = 5.0  # for which a silence counts
+
+_Last: TypeAlias = tuple[Address, int] | None  # the router before a probe's hop, and the hops between
 
 
 class Discovery:
     def __init__(self, outlook: Outlook) -> None:
         self._outlook, self._part = outlook, FIRST_PART
-        self._is_needed: dict[int, bool] = {}  # by prefix, where that has shown
-        # Of the prefixes that hold probes up: the last hop heard, by vantage and by flow.
-        self._furthest: dict[int, dict[int, int]] = {}
+        self._needed: set[int] = set()  # prefixes, where that has shown
+        # By address, and the router or vantage past which nothing was held: until when that counts.
+        self._dark: dict[tuple[Address, Address | int], float] = {}
+        # Of the prefixes that hold probes up: the last hop heard, by vantage and by flow, and
+        # counted from each router.
+        self._furthest: dict[int, dict[Address | int, int]] = {}
         self._sent: dict[Address, list[Request]] = {}
         self._waiting: dict[Address, deque[Request]] = {}
+        self._freed: dict[Address, None] = {}  # where any that waits may no longer have to
         self._now = self._swept_at = 0.0
 
     def holds(self, request: Request) -> bool:
@@ -50,57 +59,67 @@ class Discovery:
             sent.remove(request)
 
     def tick(self, now: float) -> list[Request]:
-        self._now, released = now, []
+        self._now = now
+        again = [each for address in self._freed for each in self._waiting.pop(address, ())]
+        self._freed, released = {}, [each for each in again if not self.holds(each)]
         for address, waiting in list(self._waiting.items()):
             sent = self._held_at(address)
-            while waiting and len(sent) < self._most_beside(waiting[0]):
-                sent.append(waiting.popleft())
-                released.append(sent[-1])
+            while waiting and len(sent) < (most := self._most_beside(waiting[0])):
+                released.append(waiting.popleft())
+                if most < math.inf:
+                    sent.append(released[-1])
             if not waiting:
                 del self._waiting[address]
         if now > self._swept_at + LATE_S:
-            self._swept_at = now
-            self._sent = {a: sent for a in self._sent if (sent := self._held_at(a))}
+            self._sweep()
         return released
 
     def take_failure(self, flow: Flow, result: Result, prompt_s: float) -> int:
-        """An Address Unreachable. Return the others that may have come with it, once any has been
-        held for less than a whole discovery. Its router's slots must be so much further apart."""
-        self._is_needed[toward(flow)] = True
+        """An Address Unreachable. Return the further slots that it costs its router. A late one
+        takes its token among other probes' replies. So may all of its bunch, once any has been held
+        for less than a whole discovery."""
+        self._needed.add(toward(flow))
         self._furthest.setdefault(toward(flow), {})
-        if prompt_s < (took_s := result.rtt_ms / 1000) < DISCOVERY_S:
+        if (took_s := result.rtt_ms / 1000) <= prompt_s:
+            return 0
+        if took_s < DISCOVERY_S:
             self._part = HELD_PART
-        return self._most(flow) - 1 if took_s > prompt_s and self._part == HELD_PART else 0
+        return max(self._most(flow) - 1, 1) if self._part == HELD_PART else 1
 
-    def take_passage(self, request: Request) -> None:
-        """A host has answered the probe, or the time for a late error is over."""
-        prefix = toward(request.flow)
-        if prefix not in self._is_needed and not self._falls_short(request):
-            self._is_needed[prefix] = False
-            self._furthest.pop(prefix, None)
+    def take_silence(self, request: Request) -> None:
+        """The time for a late error is over."""
+        if not self._falls_short(request, last := self._last_before(request)):
+            self._dark[_stretch(request.flow, last)] = self._now + DARK_S
+            self._freed[request.flow.target] = None
 
     def take_hop(self, flow: Flow, hop: int) -> None:
         """A Time Exceeded."""
         if (furthest := self._furthest.get(toward(flow))) is not None:
-            for key in flow.vantage, _key(flow):
-                furthest[key] = max(furthest.get(key, 0), hop)
+            last = self._outlook.last_before(flow, hop)
+            for key, hops in filter(None, [(flow.vantage, hop), (_key(flow), hop), last]):
+                furthest[key] = max(furthest.get(key, 0), hops)
+
+    def _sweep(self) -> None:
+        self._swept_at = self._now
+        self._sent = {a: sent for a in self._sent if (sent := self._held_at(a))}
+        self._dark = {stretch: at for stretch, at in self._dark.items() if at > self._now}
+        busy = {toward(each.flow) for sent in self._sent.values() for each in sent}
+        self._furthest = {prefix: self._furthest[prefix] for prefix in busy & self._furthest.keys()}
 
     def _most_beside(self, request: Request) -> float:
-        is_needed, is_dear = (
-            self._is_needed.get(toward(request.flow)),
-            self._outlook.dear_refuser(request),
-        )
-        if (
-            (is_needed is False and not is_dear)
-            or request.flags & ALIAS
-            or self._falls_short(request)
-        ):
+        flow, is_dear = request.flow, self._outlook.dear_refuser(request)
+        is_open = not (is_dear or toward(flow) in self._needed)
+        named = sum([chance for a, chance in request.footprint if a and a != flow.target])
+        if request.flags & ALIAS or (is_open and named >= SURE):
             return math.inf
-        is_sure = not is_needed and sum([chance for a, chance in request.footprint if a]) >= SURE
-        return 1 if is_dear else math.inf if is_sure else self._most(request.flow)
+        last = self._last_before(request)
+        is_dark = is_open and self._dark.get(_stretch(flow, last), 0.0) > self._now
+        if is_dark or self._falls_short(request, last):
+            return math.inf
+        return 1 if is_dear else self._most(flow, last and last[0])
 
-    def _most(self, flow: Flow) -> int:
-        return max(int(self._part * self._outlook.burst_toward(flow)), 1)
+    def _most(self, flow: Flow, router: Address | None = None) -> int:
+        return max(int(self._part * self._outlook.burst_toward(flow, router)), 1)
 
     def _held_at(self, address: Address) -> list[Request]:
         sent = self._sent[address] = list(filter(self._may_be_held, self._sent.get(address, ())))
@@ -110,16 +129,26 @@ class Discovery:
         if not request.done:
             return True
         is_silent = request.value is not None and request.value.responder is None
-        return is_silent and self._now < request.slot + LATE_S and not self._falls_short(request)
+        is_open = is_silent and self._now < request.slot + LATE_S
+        return is_open and not self._falls_short(request, self._last_before(request))
 
-    def _falls_short(self, request: Request) -> bool:
+    def _last_before(self, request: Request) -> _Last:
+        return self._outlook.last_before(request.flow, request.hop_limit)
+
+    def _falls_short(self, request: Request, last: _Last) -> bool:
         flow, hop = request.flow, request.hop_limit
         if (furthest := self._furthest.get(toward(flow))) and (
-            hop <= furthest.get(flow.vantage, 0) - UNEVEN_HOPS or hop <= furthest.get(_key(flow), 0)
+            hop <= furthest.get(flow.vantage, 0) - UNEVEN_HOPS
+            or hop <= furthest.get(_key(flow), 0)
+            or (last and last[1] <= min(furthest.get(last[0], 0), UNEVEN_HOPS))
         ):
             return True
         results = flow.results
         return Outcome.TIME_EXCEEDED in [results[at].outcome for at in results if at >= hop]
+
+
+def _stretch(flow: Flow, last: _Last) -> tuple[Address, Address | int]:
+    return flow.target, last[0] if last else flow.vantage
 
 
 def _key(flow: Flow) -> int:

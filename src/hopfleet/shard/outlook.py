@@ -23,7 +23,7 @@ from hopfleet.core.bookings import (
     trial,
 )
 from hopfleet.core.findings import NO_PREFIX, LimitKind, Purpose
-from hopfleet.core.job import Job
+from hopfleet.core.job import Budget, Job
 from hopfleet.core.probes import ADDRESS_UNREACHABLE, Method, Outcome, Result
 from hopfleet.planner.probing import Flow, Footprint
 from hopfleet.shard.gauges import NEAR_HOPS, Gauges
@@ -81,11 +81,15 @@ class Outlook:
         self._placed = [
             (Blocklist(it.toward), it.budget.burst) for it in job.inventory if it.toward
         ]
+        # Any listed router may be a last hop. But one very tight one must not hold up every trace.
+        least = min([it.budget.burst for it in job.inventory], default=self.usual.burst)
+        self._any_burst = min(self.usual.burst, max(least, Budget().burst))
 
-    def burst_toward(self, flow: Flow) -> int:
-        """The smallest of any router that is placed there, or has refused its origin."""
+    def burst_toward(self, flow: Flow, router: Address | None = None) -> int:
+        """The smallest of `router`, and of any that is placed there or has refused its origin."""
         bursts = [burst for space, burst in self._placed if flow.target in space]
-        return min([*bursts, self._bursts.get(self.origin(flow), self.usual.burst)])
+        bursts += [self._listed[router].burst] if router in self._listed else []
+        return min([*bursts, self._bursts.get(self.origin(flow), self._any_burst)])
 
     def is_router(self, address: Address) -> bool:
         return address in self._listed or address in self._gauges.seen_by
@@ -253,8 +257,8 @@ class Outlook:
             is_forwarded = result.code == ADDRESS_UNREACHABLE  # so not if it expires there
             self._refusers[flow.prefix] = result.responder, distance(result) + is_forwarded
             self._refusals[_pair(flow)] = self._refusers[flow.prefix]
-            if budget := self._listed.get(result.responder):
-                self._bursts[self.origin(flow)] = min(budget.burst, self.burst_toward(flow))
+            if result.responder in self._listed:
+                self._bursts[self.origin(flow)] = self.burst_toward(flow, result.responder)
 
     def count(self, request: Request, router: Address | None, is_refused: bool) -> None:
         """Take who answered, once no late error is likely any more."""

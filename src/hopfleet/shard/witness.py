@@ -80,7 +80,6 @@ class Witness:
         self._discovery.release(request)
         if not router:
             self._outlook.take_passage(request, is_answered=True)
-            self._discovery.take_passage(request)
             if (last := self._shadows.take_host(flow, result)) and last.responder:
                 self._take_last_hop(flow, last.responder)
         if router and not (request.footprint and request.footprint[0][0] == router):
@@ -144,7 +143,7 @@ class Witness:
         flow, hop, outlook = request.flow, request.hop_limit, self._outlook
         origin, last = outlook.origin(flow), outlook.last_before(flow, hop)
         if is_new:
-            self._discovery.take_passage(request)
+            self._discovery.take_silence(request)
             outlook.take_passage(request, is_answered=False)
         if is_new and not self._shadows.is_spent(request, *(last or ())[:1], origin):
             self._tell(request, None, False)
