@@ -21,7 +21,7 @@ def end(name, link, side):
 class Sketch:
     """The `listed` routers stay whole, so that only the others' pieces are in question."""
 
-    def __init__(self, last_hosts=(), last_replies=(), **listed):
+    def __init__(self, last_hosts=(), **listed):
         routers = [Router(name, tuple(found), Budget()) for name, found in listed.items()]
         self.identities, self.known, self.hosts, self.located = (
             Identities(routers),
@@ -30,7 +30,7 @@ class Sketch:
             {},
         )
         self._search, self._flows = (
-            Hosts(self.identities, 8, dict(last_hosts), dict(last_replies)),
+            Hosts(self.identities, 8, dict(last_hosts)),
             count(1),
         )
 
@@ -223,7 +223,7 @@ def test_two_busy_hubs_in_one_place_may_have_some_next_addresses_in_common():
 
 def test_the_last_rounds_pieces_stay_together_until_this_round_has_explored_them():
     host, piece = end("a", 0, 1), end("a", 1, 1)
-    sketch = Sketch({piece: host}, dict.fromkeys((host, piece), BUSY_REPLIES))
+    sketch = Sketch({piece: host})
     sketch.hear(host, piece)
     assert sketch.share(host, piece)
 

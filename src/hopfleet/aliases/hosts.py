@@ -47,16 +47,12 @@ class Standing(NamedTuple):
 
 
 class Hosts:
-    """`hosts` and `replies` are the last round's, or an earlier keeper's."""
+    """`hosts` are the last round's, or an earlier keeper's."""
 
     def __init__(
-        self,
-        identities: Identities,
-        vantages: int,
-        hosts: Mapping[Address, Address],
-        replies: Mapping[Address, int],
+        self, identities: Identities, vantages: int, hosts: Mapping[Address, Address]
     ) -> None:
-        self._identities, self._hosts, self._remembered = identities, dict(hosts), replies
+        self._identities, self._hosts = identities, dict(hosts)
         self._positions, self._steps = Positions(vantages), Steps()
         self._sure = min(SURE_VANTAGES, vantages)
         self._columns: dict[Address, int] = {}
@@ -124,15 +120,13 @@ class Hosts:
         return changed, standings
 
     def _weigh(self, identity: Address) -> list[int]:
-        """Set its next look, and return its columns, the busiest first. The last round's replies
-        part none from its host, since the links that came with them are gone."""
+        """Set its next look, and return its columns, the busiest first."""
         replies, due_at, weights, _ = self._counts
         columns = sorted(self._columns_of(identity), key=replies.item, reverse=True)
         total = sum(map(replies.item, columns))
-        earlier = sum([self._remembered.get(self._addresses[each], 0) for each in columns])
         for column in columns:
             due_at[column] = replies[column] + min(2 * total, LONGEST_STEP) // len(columns) + 1
-            weights[column] = total + earlier * (identity not in self._hosts)
+            weights[column] = total
         return columns
 
     def _judge(
@@ -141,6 +135,9 @@ class Hosts:
         identities, weight = self._identities, self._weight(identity)
         host, is_alone, is_lodger = None, True, False
         is_explored = self._is_explored(identity)
+        # Failing a busier host, it stays in its family, or takes that to a listed router.
+        heads = {self._hosts_of(each)[-1] for each in identities.members(identity)}
+        outgrown, listed = list[Address](), list[Address]()
         for other, is_alike in self._in_its_place(identity, columns, position):
             if identities.are_apart(identity, other):
                 continue
@@ -151,9 +148,16 @@ class Hosts:
             # Not every egress shows as one. But two busy routers must not share on less evidence.
             is_likely = weight < BUSY_REPLIES or identities.give_signals(identity, other)
             is_kindred = is_alike or egresses + (position.is_echoed and is_likely) >= 2
-            if 2 * self._weight(other) < weight:  # pieces grow side by side
+            is_kindred = is_kindred or self._may_balance_by_source(columns, self._columns_of(other))
+            is_listed, is_small = identities.is_listed(other), 2 * self._weight(other) < weight
+            if is_small and not is_listed:  # pieces grow side by side
+                outgrown += [other] * (is_kindred and self._hosts_of(other)[-1] in heads)
                 continue
-            may_lodge = not is_kindred and self._may_lodge(identity, position, other)
+            may_lodge = not is_kindred and self._may_lodge(identity, other)
+            if is_listed:  # it may be very tight, so it takes more than a lack of evidence
+                is_kindred |= position.is_echoed and not (is_explored or may_lodge)
+                listed += [other] * (is_kindred and not identities.are_strangers(identity, other))
+                continue
             # A busy last hop sets the round's time, and its own faces are soon tied by votes.
             if may_lodge and self._counts[0, self._columns_of(other)].sum() >= EXPLORED_REPLIES:
                 continue
@@ -164,6 +168,7 @@ class Hosts:
                     host, is_lodger = other, may_lodge
                 if not is_stranger:
                     break
+        host = host or next(iter(outgrown + listed), None)
         is_whole = is_explored and identities.has_aliases(identity)
         is_placed = is_explored and position.is_comparable and identities.leads_on(identity)
         leads_on = any(map(self._steps.after.get, columns))
@@ -173,7 +178,15 @@ class Hosts:
         kind = is_whole, is_lodger, is_adrift
         return host, Standing(position.seen_by, is_located, is_settled, *kind)
 
-    def _may_lodge(self, identity: Address, position: Position, host: Address) -> bool:
+    def _may_balance_by_source(self, one: list[int], other: list[int]) -> bool:
+        """Other vantages take other links of a bundle, so their next addresses part nothing."""
+        a, b = (
+            {self._identities.name_of(self._addresses[far]) for far in self._onward(each)}
+            for each in (one, other)
+        )
+        return not (a.isdisjoint(b) or self._positions.share_a_vantage(one, other))
+
+    def _may_lodge(self, identity: Address, host: Address) -> bool:
         """A site's last hops lead nowhere but back, follow few routers and have vantages in common.
         A hub's many pieces do not."""
         steps, columns = self._steps, self._columns_of(identity)
@@ -182,7 +195,7 @@ class Hosts:
         onward = set(self._onward(columns))
         if len(routers) > MOST_UPLINKS or (onward and not onward < before):
             return False
-        return self._positions.share_a_vantage(position, self._columns_of(host))
+        return self._positions.share_a_vantage(columns, self._columns_of(host))
 
     def _in_its_place(
         self, identity: Address, columns: list[int], position: Position
@@ -200,8 +213,11 @@ class Hosts:
             if not beside.isdisjoint(self._columns_of(other)):
                 continue
             agreed, common = positions.compare(position, self._columns_of(other))
-            is_likely = agreed >= self._sure or identities.are_close(identity, other)
-            if is_likely and 2 * agreed >= common:
+            if 2 * agreed >= common and (
+                agreed >= self._sure
+                or not beside.isdisjoint(self._steps.beside(self._columns_of(other)))
+                or identities.are_close(identity, other)
+            ):
                 yield other, False
 
     def _forwarding_alike(self, columns: list[int]) -> list[int]:
@@ -234,10 +250,10 @@ class Hosts:
         return sorted(near[order[votes[order] >= 0]].tolist(), key=is_senior, reverse=True)
 
     def _others(self, identity: Address, columns: list[int]) -> Iterator[Address]:
-        """Their identities that may have further pieces, until a few are outside its family."""
+        """Their identities, until a few are outside its family."""
         identities, found, outside = self._identities, {identity}, 0
         for other in (identities.name_of(self._addresses[each]) for each in columns):
-            if other in found or not is_identity(other) or identities.is_listed(other):
+            if other in found or not is_identity(other):
                 continue
             found.add(other)
             is_outside = identity not in self._hosts_of(other)

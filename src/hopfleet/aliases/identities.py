@@ -191,7 +191,8 @@ class Identities:
             is_counted = one.signals & Signals.COUNTER.value
             if differ(one.signals, other.signals):
                 return True
-            if not is_counted and (self.has_aliases(a) or self.has_aliases(b)):
+            is_common = (one.signals | other.signals) & Signals.COMMON_SOURCE.value
+            if is_common and not is_counted and (self.has_aliases(a) or self.has_aliases(b)):
                 return True
         beside = (each for node in one.nodes() for each in self._graph.beside(node))
         return other in map(self._groups.of.__getitem__, beside)

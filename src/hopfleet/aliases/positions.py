@@ -107,8 +107,9 @@ class Positions:
         agreed, common = self.compare(position.only(position.rows < LANDMARKS), columns, are_as_far)
         return 2 * agreed < common
 
-    def share_a_vantage(self, position: Position, columns: list[int]) -> bool:
-        return self.compare(position.only(position.rows >= LANDMARKS), columns)[1] > 0
+    def share_a_vantage(self, one: list[int], other: list[int]) -> bool:
+        a, b = (self._table[LANDMARKS:].take(each, axis=1, mode="clip") for each in (one, other))
+        return bool((a.any(axis=1) & b.any(axis=1)).any())
 
     def compare(
         self,

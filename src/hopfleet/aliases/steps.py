@@ -22,7 +22,7 @@ class Steps:
         self._recent = np.zeros(RECENT_REPLIES, [("flow_hop", "u4"), ("column", "u4")])
 
     def record(self, columns: Columns, flow_hops: NDArray[np.uint32]) -> list[int]:
-        """Take replies, and return the addresses that have led on for the first time."""
+        """Take replies, and return the addresses that have their first step on either side."""
         recent, firsts = self._recent, []
         recent["flow_hop"][flow_hops % RECENT_REPLIES] = flow_hops
         recent["column"][flow_hops % RECENT_REPLIES] = columns
@@ -33,6 +33,8 @@ class Steps:
             for near, far in dict.fromkeys(zip(*ends[::order], strict=True)):
                 if not self.after[near]:
                     firsts.append(near)
+                if not self.before[far]:
+                    firsts.append(far)
                 for side, one, neighbour in (self.after, near, far), (self.before, far, near):
                     if neighbour not in side[one] and len(side[one]) < MOST_NEIGHBOURS:
                         side[one] += (neighbour,)

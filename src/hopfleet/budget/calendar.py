@@ -1,6 +1,6 @@
 """The fleet's one calendar: every shard's probes get their slots here."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 
 from hopfleet.budget._calendar import Account, Client, Scheduler, Stream
 from hopfleet.budget.learner import Learner
@@ -72,8 +72,8 @@ class Calendar:
         self._paced_for = -1.0
         self._pace_scheduler(job)
 
-    def remember(self, replies: Mapping[Address, int], aliases: Iterable[Address]) -> None:
-        """The last round's replies, and the addresses that had a confirmed alias."""
+    def remember(self, replies: Mapping[Address, int], aliases: Mapping[Address, Address]) -> None:
+        """The last round's replies, and for each confirmed alias an address of its router."""
         self.routers.remember(replies, aliases)
         self._remembered = len(replies)
 
@@ -174,7 +174,7 @@ class Calendar:
             whole = router.whole
             echoes = whole.gates.get(None) or whole.gates.setdefault(None, Account())
             part = min(ECHO_PART * (len(whole.addresses) + len(whole.hosted)), MOST_ECHO_PART)
-            echoes.slot_s = whole.pace.slot_s / (1.0 if whole.name else part)
+            echoes.slot_s = max(whole.pace.slot_s, router.pace.slot_s) / (1 if whole.name else part)
             gates.append(echoes)
             # Elsewhere no router can have so many of the addresses that alias probes go to.
             if (block := getattr(router, "block", None)) and self.routers.is_most(block.identity):

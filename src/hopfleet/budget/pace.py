@@ -61,6 +61,10 @@ def pace(budget: Budget, share: float, nats: float = NATS) -> Pace:
     return Pace(budget, slot_s, theta, reserve, room)
 
 
+def least(a: Budget, b: Budget) -> Budget:
+    return Budget(min(a.rate, b.rate), min(a.burst, b.burst))
+
+
 def _theta_for(mark_up: float) -> float:
     """Solves (e^theta - 1) / theta = mark_up, from above."""
     theta = 2 * MOST_THETA

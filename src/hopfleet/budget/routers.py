@@ -11,7 +11,7 @@ from collections.abc import Callable, Hashable, Iterable, Mapping
 from hopfleet.aliases.hosts import LOCATED_REPLIES, Standing
 from hopfleet.budget._calendar import Account, Interface
 from hopfleet.budget.limits import Limits
-from hopfleet.budget.pace import BESIDE_PART, Pace, pace, usual_pace
+from hopfleet.budget.pace import BESIDE_PART, Pace, least, pace, usual_pace
 from hopfleet.core.addresses import BLOCK_BYTES, Address
 from hopfleet.core.bookings import FIRST_TRIAL, SHADOW
 from hopfleet.core.findings import LimitKind as Kind
@@ -43,17 +43,16 @@ class Router(Account):
     __slots__ = (
         *("addresses", "gates", "hosted", "hosted_by", "identity", "pushed", "reviewed"),
         *("is_located", "standing", "known_since", "limits", "name", "pace", "remembered"),
-        "was_whole",
     )
 
     def __init__(self, identity: Address, usual: Pace, now: float) -> None:
         self.identity = identity
         self.addresses: list[Address] = []
-        self.name: str | None = None  # in the inventory, which lists all its interfaces
+        self.name: str | None = None  # in the inventory
         self.pace, self.reserve, self.room = usual, usual.reserve, usual.room
         self.known_since = now
         self.is_located, self.standing = False, Standing()
-        self.remembered, self.was_whole = 0, False  # the last round's replies, and its standing
+        self.remembered = 0  # the last round's replies
         self.pushed = self.reviewed = 0.0  # its replies while probes waited, and at its last review
         self.hosted: tuple[Router, ...] = ()  # that may be pieces of it
         self.hosted_by: Router | None = None
@@ -71,6 +70,11 @@ class Router(Account):
         return min(total or math.inf, self.pace.budget.rate)
 
 
+class Family(Account):
+    __slots__ = ("size",)
+    size: int
+
+
 class Routers(dict[Address, Interface]):
     """By interface. An unknown one becomes a router of its own."""
 
@@ -86,6 +90,8 @@ class Routers(dict[Address, Interface]):
         self.moved: dict[Address, Address] = {}  # for the shards: interfaces' new identities
         self.heated: dict[Address, float] = {}  # and identities' new loads, in seconds
         self._listed: dict[Address, Address] = {}
+        self._budgets: dict[Address, Budget] = {}  # as listed, by identity
+        self._aliases: dict[Address, Address] = {}  # as the last map confirms them
         self._apart: set[Address] = set()
         self._tied_to: dict[Address, Address] = {}  # each one's identity by the evidence
         self._other_side: dict[Address, Address] = {}  # of each such identity that is divided
@@ -104,7 +110,6 @@ class Routers(dict[Address, Interface]):
         self._join(interface, router := self._router(address))
         if replies := self.unmet.pop(address, 0):
             router.remembered += replies
-            router.is_located |= router.remembered >= LOCATED_REPLIES
             router.known_since = self._remembered_at
         else:
             self._block_sizes[address[:BLOCK_BYTES]] += 1
@@ -134,11 +139,11 @@ class Routers(dict[Address, Interface]):
         for router in self.by_identity.values():
             router.pace, router.name, router.is_placed = self.usual, None, False
         self._listed = {a: each.addresses[0] for each in job.inventory for a in each.addresses}
+        self._budgets = {each.addresses[0]: each.budget for each in job.inventory}
         self.identify(self._listed)
         for each in job.inventory:
             router = self[each.addresses[0]].router
-            router.pace, router.name = pace(each.budget, self._share), each.name
-            router.is_placed = bool(each.toward)
+            router.name, router.is_placed = each.name, bool(each.toward)
         for shadow in self._shadows.values():
             self.set_pace(shadow.router, self.usual)
         self.hottest_s = 0.0
@@ -205,17 +210,16 @@ class Routers(dict[Address, Interface]):
             self._allow(router)
         self._regroup(changed)
 
-    def remember(self, replies: Mapping[Address, int], aliases: Iterable[Address] = ()) -> None:
-        """The last round's. What it confirmed as `aliases` starts at its full share."""
+    def remember(self, replies: Mapping[Address, int], aliases: Mapping[Address, Address]) -> None:
+        """The last round's. Its confirmed `aliases` share slots, whatever the votes. But that it
+        held two routers apart proves nothing now, so each is a newcomer again."""
         met = [each for each in replies if each in self or each in self.by_identity]
         for address in met:
             self[address].router.remembered += replies[address]
         self.unmet = {address: n for address, n in replies.items() if n and address not in self}
         self._block_sizes.update(address[:BLOCK_BYTES] for address in self.unmet)
-        aliases = list(aliases)
-        for router, tied in Counter(self[address].router for address in aliases).items():
-            router.was_whole = 2 * tied > max(len(router.addresses), 2)
-        self._resume(met + aliases)
+        self._aliases = {a: first for a, first in aliases.items() if a not in self._listed}
+        self._resume([*met, *aliases])
 
     def credit(self, replies: Mapping[Address, int]) -> None:
         """Count replies that came before this calendar's time."""
@@ -227,7 +231,7 @@ class Routers(dict[Address, Interface]):
 
     def _resume(self, addresses: Iterable[Address]) -> None:
         for router in dict.fromkeys(self[address].router for address in addresses):
-            router.is_located |= router.replies + router.remembered >= LOCATED_REPLIES
+            router.is_located |= router.replies >= LOCATED_REPLIES
             self._regroup([router])
 
     def review(self, router: Router) -> None:
@@ -256,11 +260,12 @@ class Routers(dict[Address, Interface]):
             router.slot_s /= min(WARY_PART + router.pushed / PUSHED_REPLIES, 1)
 
     def _allow(self, router: Router) -> None:
-        load_s = (router.replies + min(router.queued, router.remembered)) * self.usual.slot_s
+        expected = min(router.queued, router.remembered) * router.is_located
+        load_s = (router.replies + expected) * self.usual.slot_s
         needed = load_s / (HOT_PART * max(self.hottest_s, SHORTEST_S))
         seen_by = 1 if router.remembered >= LOCATED_REPLIES else router.standing.seen_by
         part = min(FIRST_PART + min(seen_by, SEEN_PART) + needed, 1)
-        is_whole = router.name or router.standing.is_whole or router.was_whole
+        is_whole = router.name or router.standing.is_whole
         router.allowance_s = 0.0 if is_whole else self.usual.slot_s / part
         router.is_unsettled = not (router.name or router.standing.is_settled)
         router.is_adrift = router.is_unsettled and router.standing.is_adrift
@@ -314,6 +319,8 @@ class Routers(dict[Address, Interface]):
         old.replies -= interface.replies
         old.queued -= interface.queued
         new.known_since = min(new.known_since, old.known_since)
+        if hasattr(old, "family") and not new.addresses:
+            new.family = old.family  # until the families are formed anew
         if old.addresses:
             old.interface = self[old.addresses[0]]
         if not (old.addresses and new.addresses):
@@ -332,29 +339,43 @@ class Routers(dict[Address, Interface]):
         for piece in pieces:
             piece.hosted, piece.hosted_by = (), None
         for piece in pieces:
-            address = self._hosts.get(piece.identity)
-            if address and piece.addresses and (host := self[address].router.whole) is not piece:
-                family, piece.hosted = (piece, *piece.hosted), ()
-                host.hosted += family
-                for each in family:
-                    each.hosted_by = host
+            host = None if piece.name else self._hosts.get(piece.identity)
+            ties = host, *map(self._aliases.get, piece.addresses)
+            for address in filter(None, dict.fromkeys(ties)) if piece.addresses else ():
+                _unite(piece.whole, self[address].router.whole)
         taken: set[Account] = set()
         for whole in (wholes := dict.fromkeys(piece.whole for piece in pieces)):
+            self._budget_listed(whole)
             if whole.hosted:
                 self._open_family(whole, taken)
+                pieces += [
+                    it for it in whole.hosted if getattr(it, "family", it) is not whole.family
+                ]
         for piece in wholes | dict.fromkeys(pieces):
             self._share_accounts(piece)
             self.review(piece)
 
+    def _budget_listed(self, whole: Router) -> None:
+        """A merge never raises a budget, since an unlisted address may be another router's."""
+        if budget := self._budgets.get(whole.identity):
+            if not all(address in self._listed for address in whole.addresses):
+                budget = least(budget, self.usual.budget)
+            whole.pace = pace(budget, self._share)
+
     def _open_family(self, whole: Router, taken: set[Account]) -> None:
-        """Only one part of a family that has come apart keeps its account."""
-        before = getattr(whole, "family", whole)
-        if before is whole or before in taken:
-            whole.family = Account()
-            whole.family.owe(before.owed_s(self.now) * _slot_part(before), self.now)
-        taken.add(whole.family)
-        self.set_pace(whole.family, self.usual)
-        lodgers = sum([piece.standing.is_lodger for piece in whole.hosted])
+        """Only one part of a family that has come apart keeps its account. Pieces from other
+        accounts bring their part of what is booked there."""
+        before = Counter(getattr(each, "family", each) for each in (whole, *whole.hosted))
+        free = (it for it, _ in before.most_common() if isinstance(it, Family) and it not in taken)
+        whole.family = family = next(free, None) or Family()
+        for account, pieces in before.items():
+            if account is not family:
+                part = pieces / account.size if isinstance(account, Family) else _slot_part(account)
+                family.owe(account.owed_s(self.now) * min(part, 1), self.now)
+        family.size = before.total()
+        taken.add(family)
+        self.set_pace(whole.family, pace(least(whole.pace.budget, self.usual.budget), self._share))
+        lodgers = 0 if whole.name else sum([piece.standing.is_lodger for piece in whole.hosted])
         whole.family.slot_s /= max(lodgers / LODGERS_PER_SHARE, 1)
 
     def _share_accounts(self, router: Router) -> None:
@@ -366,7 +387,7 @@ class Routers(dict[Address, Interface]):
             router.family, router.head = whole.family, whole.interface
             # A hub whose addresses keep coming to light makes way for their first replies.
             whole.family.owe(was_new * router.replies * whole.family.slot_s, self.now)
-        if not (router.name or router.is_located or whole.is_located):
+        if not (whole.name or router.is_located or whole.is_located):
             router.head = self._newcomers(router.identity[:BLOCK_BYTES])
             router.block = router.head.router
 
@@ -380,6 +401,18 @@ class Routers(dict[Address, Interface]):
         shares = BESIDE_PART * max(self._block_sizes[block] / BLOCK_ADDRESSES, 1)
         self._blocks[block].router.slot_s = self.usual.slot_s / shares
         return self._blocks[block]
+
+
+def _unite(piece: Router, host: Router) -> None:
+    """Two families. A listed router leads, unless its place books its probes already."""
+    if piece.name:
+        piece, host = host, piece
+    if piece is host or piece.name or host.is_placed:
+        return
+    family, piece.hosted = (piece, *piece.hosted), ()
+    host.hosted += family
+    for each in family:
+        each.hosted_by = host
 
 
 def _slot_part(account: Account) -> float:

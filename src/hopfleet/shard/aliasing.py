@@ -1,6 +1,6 @@
 """Runs the round's one alias resolver on a shard's prober."""
 
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Iterable
 from random import Random
 
@@ -18,6 +18,7 @@ from hopfleet.shard.reports import Advice
 
 SPREAD_S = 1.0  # the interfaces of a bundle of links come to light together, and share a budget
 ANSWERING = 0.2  # of the routers send a Port Unreachable
+LISTED_LOCATED = 4  # addresses of a listed router, by which those that it lacks are recognised
 MOST_ECHOES = 4096  # from landmarks, at once
 # Those go before all other Echoes. Counters are read last, since no trace waits for them.
 LANDMARK_RANK, COUNTER_RANK = -32, 1 << 30
@@ -27,7 +28,10 @@ class Aliasing:
     def __init__(self, prober: Dispatcher, job: Job, random: Random, saved: Iterable[Row]) -> None:
         self.stopped = False
         self._prober, self._vantages, self._random = prober, len(job.vantages), random
-        self._listed = {address for router in job.inventory for address in router.addresses}
+        self._listed = {
+            a: router.addresses[0] for router in job.inventory for a in router.addresses
+        }
+        self._located: Counter[Address] = Counter()  # addresses of each listed router
         self._unlocated: deque[tuple[Address, int]] = deque()  # and a landmark
         self._locating = 0
         self._seen_by: dict[Address, int] = {}
@@ -45,7 +49,9 @@ class Aliasing:
 
     def follow(self, advice: Advice) -> None:
         for address, _ in advice.sightings:
-            if is_identity(address) and address not in self._listed:
+            if router := self._listed.get(address):
+                self._located[router] += 1
+            if is_identity(address) and not (router and self._located[router] > LISTED_LOCATED):
                 self._unlocated += [(address, landmark) for landmark in range(LANDMARKS)]
         for _ in range(min(len(self._unlocated), MOST_ECHOES - self._locating)):
             self._locating += 1

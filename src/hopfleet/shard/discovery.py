@@ -24,7 +24,9 @@ FIRST_PART, HELD_PART = 0.3, 0.2
 UNEVEN_HOPS = 2  # by which another flow's way may be shorter
 DARK_S = 5.0  # for which a silence counts
 
-_Last: TypeAlias = tuple[Address, int] | None  # the router before a probe's hop, and the hops between
+_Last: TypeAlias = (
+    tuple[Address, int] | None
+)  # the router before a probe's hop, and the hops between
 
 
 class Discovery:

@@ -59,9 +59,7 @@ class Identifier:
         self.first = self._identities.settle() | _without_gains(_led_by_listed(saved, job), job)
         hosts = {self.first.get(piece, piece): host for piece, host in hosts.items()} | saved_hosts
         self.first_hosts = {piece: host for piece, host in hosts.items() if host != piece}
-        self._make_hosts = partial(
-            Hosts, self._identities, len(job.vantages), replies=replies_in(last)
-        )
+        self._make_hosts = partial(Hosts, self._identities, len(job.vantages))
         self._hosts = self._make_hosts(self.first_hosts)
 
     def inherit(self, job: Job, saved: Ties, saved_hosts: Ties) -> Ties:
@@ -98,11 +96,14 @@ def replies_in(last: Map | None) -> dict[Address, int]:
     return {address: count for address, count in replies if count}
 
 
-def aliases_in(last: Map | None) -> list[Address]:
+def aliases_in(last: Map | None) -> Ties:
+    """To the first address of each router that has several."""
     if last is None:
-        return []
-    table = last.index.addresses
-    return packed(table.address[np.bincount(table.router)[table.router] > 1])
+        return {}
+    table, firsts = last.index.addresses, dict[int, Address]()
+    tied = np.bincount(table.router)[table.router] > 1
+    rows = zip(packed(table.address[tied]), table.router[tied].tolist(), strict=True)
+    return {address: firsts.setdefault(router, address) for address, router in rows}
 
 
 def _from_routers(packed_answers: bytes) -> NDArray[np.void]:
