@@ -13,10 +13,10 @@ from typing import TypeAlias
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import ALIAS, LATE_S
-from hopfleet.core.probes import Outcome, Result
+from hopfleet.core.probes import Result
 from hopfleet.planner.probing import Flow
 from hopfleet.shard.outlook import SURE, Outlook
-from hopfleet.shard.requests import Request, toward
+from hopfleet.shard.requests import Request, expired_from, toward
 
 DISCOVERY_S = 3.0  # RFC 4861
 # Of the burst: at first, and once a bunch has been seen.
@@ -145,8 +145,7 @@ class Discovery:
             or (last and last[1] <= min(furthest.get(last[0], 0), UNEVEN_HOPS))
         ):
             return True
-        results = flow.results
-        return Outcome.TIME_EXCEEDED in [results[at].outcome for at in results if at >= hop]
+        return expired_from(flow, hop)
 
 
 def _stretch(flow: Flow, last: _Last) -> tuple[Address, Address | int]:

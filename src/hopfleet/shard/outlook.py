@@ -28,7 +28,7 @@ from hopfleet.core.probes import ADDRESS_UNREACHABLE, Method, Outcome, Result
 from hopfleet.planner.probing import Flow, Footprint
 from hopfleet.shard.gauges import NEAR_HOPS, Gauges
 from hopfleet.shard.last_hops import TightLastHops
-from hopfleet.shard.requests import Request, spender, toward
+from hopfleet.shard.requests import Request, expired_from, spender, toward
 from hopfleet.topology.trace import distance, is_from_host
 
 FAIR = 0.1
@@ -70,10 +70,12 @@ class Outlook:
         # By way, of late: those that were asked, and the router that last answered one unforeseen.
         self._asked: set[bytes] = set()
         self._surprises: tuple[dict[bytes, Address], dict[bytes, Address]] = ({}, {})
+        self._expired: tuple[set[bytes], set[bytes]] = (set(), set())  # and those that met a hop
         self.revise(job)
 
     def fade(self) -> None:
         self._asked, self._surprises = set(), ({}, self._surprises[0])
+        self._expired = (set(), self._expired[0])
 
     def revise(self, job: Job) -> None:
         self._listed = {a: router.budget for router in job.inventory for a in router.addresses}
@@ -153,6 +155,8 @@ class Outlook:
         if (way := _way(flow, request.hop_limit)) in self._asked and not flags & ALIAS:
             precautions += ((trial(way), -1.0),)
         self._asked.add(way)
+        if not flags & (ALIAS | LIVE | SEEKING) and self._may_overshoot(request, way):
+            precautions += ((trial(flow.target[:8]), -1.0),)
         # A planner asks again where it was surprised, so other probes are no sample of these.
         if stranger := self._stranger(way):
             precautions += ((stranger, -EVEN),)
@@ -190,6 +194,13 @@ class Outlook:
         """Whether its claim trusts a guess that a reply has refuted while it waited for a slot."""
         stranger = self._stranger(request.trusted_way)
         return stranger is not None and not self._names(request, stranger)
+
+    def _may_overshoot(self, request: Request, way: bytes) -> bool:
+        """If a prefix is nearer than its planner thinks, all vantages' probes meet at its last hop,
+        which may refuse them whatever the target did."""
+        if way in self._expired[0] or way in self._expired[1]:
+            return False
+        return not expired_from(request.flow, request.hop_limit)
 
     def _stranger(self, way: bytes) -> Address | None:
         return self._surprises[0].get(way) or self._surprises[1].get(way)
@@ -236,6 +247,7 @@ class Outlook:
         return refuser if request.hop_limit >= hops else None
 
     def take_hop(self, flow: Flow, result: Result) -> None:
+        self._expired[0].add(_way(flow, result.hop_limit))
         if result.responder and self._gauges.learned_rate(result.responder):
             self._expiries.add(self._sight(result.responder, flow, result.hop_limit))
         if self._tight:

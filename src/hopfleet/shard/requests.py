@@ -46,6 +46,12 @@ def toward(flow: Flow) -> int:
     return int.from_bytes(flow.target) if flow.prefix == NO_PREFIX else flow.prefix
 
 
+def expired_from(flow: Flow, hop: int) -> bool:
+    """Whether it has drawn a Time Exceeded at that hop or a later one."""
+    results = flow.results
+    return Outcome.TIME_EXCEEDED in [results[at].outcome for at in results if at >= hop]
+
+
 def spender(result: Result, is_to_router: bool) -> Address | None:
     """The router that spent an error. An Unreachable from the target itself is a host's, unless
     that is known as a router's address."""
