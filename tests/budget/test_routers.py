@@ -4,7 +4,7 @@ import pytest
 
 from hopfleet.aliases.hosts import Standing
 from hopfleet.budget.routers import Routers
-from hopfleet.core.job import Job
+from hopfleet.core.job import Budget, Job, Router
 
 HUB, PIECE, ALIAS = (bytes([0x20, n]) + bytes(14) for n in range(3))
 
@@ -32,21 +32,49 @@ def test_pieces_that_different_vantages_see_divide_the_share(routers):
     assert [rate_of(routers[it].router) for it in (HUB, PIECE)] == pytest.approx([5 + 10, 5 + 5])
 
 
-def test_what_the_last_round_resolved_starts_at_its_full_share(routers):
+def test_the_last_rounds_routers_may_have_become_one(routers):
     routers.identify({ALIAS: HUB})
-    routers.remember({HUB: 1_000, PIECE: 1}, aliases=[HUB, ALIAS])
-    hub, piece = routers[HUB].router, routers[PIECE].router
-    assert rate_of(hub) == pytest.approx(50) and not hasattr(hub, "block")
-    assert rate_of(piece) < 6 and hasattr(piece, "block")
+    routers.remember({HUB: 1_000}, aliases={HUB: HUB, ALIAS: HUB})
+    (hub := routers[HUB].router).queued = 1_000
+    routers.review(hub)
+    assert rate_of(hub) < 20 and hasattr(hub, "block")
 
 
-def test_what_it_only_explored_gets_its_share_once_probes_wait(routers):
-    routers.remember({HUB: 1_000})
+def test_what_it_explored_gets_its_share_once_it_is_located_and_probes_wait(routers):
+    routers.remember({HUB: 1_000}, {})
+    routers.admit({HUB: Standing(is_located=True)})
     hub = routers[HUB].router
     assert rate_of(hub) < 20
     hub.queued = 1_000
     routers.review(hub)
     assert rate_of(hub) == pytest.approx(50)
+
+
+def test_votes_do_not_part_the_last_maps_confirmed_aliases(routers):
+    routers.identify({ALIAS: HUB, PIECE: HUB})
+    routers.remember({HUB: 1_000}, dict.fromkeys([HUB, ALIAS, PIECE], HUB))
+    routers.identify({ALIAS: PIECE, PIECE: PIECE})
+    routers.host({PIECE: None, HUB: None})
+    assert routers[HUB].router.family is routers[PIECE].router.family
+
+
+def with_listed_hub(budget):
+    return Routers(Job(range(1_000), (), (Router("hub", (HUB,), budget),)), 0.0)
+
+
+def test_a_merge_takes_the_least_rate_and_burst_for_as_long_as_it_lasts():
+    routers = with_listed_hub(Budget(1_000, 5))
+    routers.identify({PIECE: HUB})
+    assert routers[PIECE].router.pace.budget == Budget(100, 5)
+    routers.identify({PIECE: PIECE})
+    assert routers[HUB].router.pace.budget == Budget(1_000, 5)
+
+
+@pytest.mark.parametrize(("listed", "rate"), [(Budget(40, 10), 20), (Budget(1_000, 100), 50)])
+def test_so_does_the_family_of_a_listed_router(listed, rate):
+    (routers := with_listed_hub(listed)).host({PIECE: HUB})
+    assert routers[HUB].router.family is routers[PIECE].router.family
+    assert 1 / routers[HUB].router.family.slot_s == pytest.approx(rate)
 
 
 def test_the_parts_of_a_family_that_comes_apart_have_an_account_each(routers):
@@ -67,3 +95,12 @@ def test_hundreds_that_have_only_their_place_in_common_are_several_routers(
     routers.admit(dict.fromkeys(pieces, Standing(is_lodger=is_lodger)))
     routers.host(dict.fromkeys(pieces, HUB))
     assert 1 / routers[HUB].router.family.slot_s == pytest.approx(rate)
+
+
+def test_families_that_join_bring_their_bookings(routers):
+    a, b, c, d = (bytes([0x30, n]) + bytes(14) for n in range(4))
+    routers.host({b: a, d: c})
+    for each in a, c:
+        routers[each].router.family.owe(0.4, 0.0)
+    routers.host({a: HUB, c: HUB})
+    assert routers[HUB].router.family.owed_s(0.0) == pytest.approx(0.8)

@@ -4,7 +4,7 @@ from hopfleet.core.bookings import LATE_S
 from hopfleet.core.probes import Method, Outcome, Result
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.planner.probing import Flow
-from hopfleet.shard.discovery import Discovery
+from hopfleet.shard.discovery import DARK_S, Discovery
 from hopfleet.shard.gauges import Gauges
 from hopfleet.shard.outlook import Outlook
 from hopfleet.shard.requests import Request
@@ -34,8 +34,7 @@ def test_a_silence_keeps_its_place_until_no_late_error_can_come():
     for each in requests[:3]:
         each.done, each.value = True, Result(0, Method.UDP, TARGET, 0, 20, Outcome.UNANSWERED)
     assert not discovery.tick(LATE_S - 0.1)
-    discovery.take_silence(requests[0])
-    assert discovery.tick(LATE_S) == requests[3:]
+    assert discovery.tick(LATE_S) == requests[3:6]
 
 
 def test_repeats_of_a_hop_that_their_flow_has_passed_are_not_held():
@@ -46,3 +45,19 @@ def test_repeats_of_a_hop_that_their_flow_has_passed_are_not_held():
         repeat = Request()
         repeat.flow, repeat.hop_limit, repeat.flags, repeat.footprint = flow.again(), hop, 0, ()
         assert discovery.holds(repeat) == (hop > 9)
+
+
+def test_a_listed_burst_counts_before_its_router_has_refused_anything():
+    drawing = Drawing(rate=1_000, burst=50).sites("core edge")
+    job = drawing.set("edge", inventory=True, rate=100, burst=10).network().job()
+    crowd(Discovery(Outlook(job, Gauges(8))))
+
+
+def test_a_silence_speaks_only_for_its_own_way_and_only_for_a_while():
+    discovery, flow = Discovery(OUTLOOK), Flow(0, Method.UDP, TARGET, 0)
+    discovery.take_silence(crowd(discovery)[0])
+    for now in 0.0, DARK_S:
+        assert not discovery.tick(now)
+        later = Request()
+        later.flow, later.hop_limit, later.flags, later.footprint = flow, 21, 0, ()
+        assert discovery.holds(later) == bool(now)

@@ -24,7 +24,6 @@ from hopfleet.core.bookings import ECHOED
 LONGEST_STEP = 256
 LOOKS_PER_CALL = 600
 CANDIDATES = 6  # of each kind, in one look
-LONGEST_CHAIN = 6  # of hosts that is followed
 
 LOCATED_REPLIES = 32  # after which it is no newcomer even without Echoes, or half if it leads on
 # After so many, votes would have merged it with the rest of its router: for each next address, or
@@ -263,10 +262,12 @@ class Hosts:
                 return
 
     def _hosts_of(self, identity: Address) -> list[Address]:
-        chain = [identity]
-        while (host := self._hosts.get(chain[-1])) and len(chain) < LONGEST_CHAIN:
-            chain.append(self._identities.name_of(host))
-        return chain
+        chain: dict[Address, None] = {}
+        while identity not in chain:
+            chain[identity] = None
+            if host := self._hosts.get(identity):
+                identity = self._identities.name_of(host)
+        return list(chain)
 
     def _is_explored(self, identity: Address) -> bool:
         identities, weight = self._identities, self._weight(identity)

@@ -1,0 +1,50 @@
+"""A last hop holds the probes for a host that has gone, and then refuses them all at once."""
+
+import pytest
+
+from hopfleet.core.probes import Outcome
+from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.lab.emulator.tables import Fate, Filter
+from hopfleet.lab.simulator import run
+from tests.budget.test_bunched_errors import Discovering
+from tests.budget.test_overruns import all_listed, overrun
+from tests.shard.test_between_rounds import trace_live
+
+VANTAGES = 20
+
+
+@pytest.fixture
+def trace_from_all(tmp_path, monkeypatch):
+    """After a trace from the first vantage. The host is gone from the `gone_at`th probe on."""
+
+    def trace(drawing, gone_at=0):
+        network = drawing.network()
+
+        class Failing(Discovering):
+            def draft(self, *probe):
+                if self._probes == gone_at:
+                    network.prefixes["fate"], network.prefixes["code"] = Fate.LATE_UNREACHABLE, 3
+                return super().draft(*probe)
+
+        monkeypatch.setattr(run, "Routers", Failing)
+        monkeypatch.setattr("hopfleet.lab.emulator.buckets.DISORDER_S", 5.0)
+        pairs = [(vantage, network.target(0)) for vantage in range(VANTAGES)]
+        played, traces = trace_live(network, pairs[:1], pairs[1:], out=tmp_path)
+        assert not overrun(drawing, played)
+        assert {each[-1].outcome for each in traces[1:]} == {Outcome.UNREACHABLE}
+        assert sum(each[-1].code == 3 for each in traces[1:]) > VANTAGES / 2
+
+    return trace
+
+
+def drawn(fate=Fate.ANSWERS, **shape):
+    return all_listed(Drawing(VANTAGES, **shape).sites("core agg edge", 1, 1, [fate]))
+
+
+@pytest.mark.parametrize("gone_at", [10, 80])
+def test_a_host_that_has_answered(trace_from_all, gone_at):
+    trace_from_all(drawn(), gone_at)
+
+
+def test_one_vantages_uplink_is_dead(trace_from_all):
+    trace_from_all(drawn().set("gw0", filters=Filter.DROPS_PROBES))
