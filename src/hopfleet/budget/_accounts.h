@@ -67,6 +67,7 @@ typedef struct {
     unsigned long long bits; /* see `bloom` */
     double replies, queued, review_replies, review_load, reserve;
     double room, tightness, rush, rush_at, surprises, surprised_at;
+    double unnamed; /* of a family: its further chance, for that of each piece in a footprint */
     double doubts; /* of a hop limit: of the probes that its `surprises` come from */
 } Account;
 

@@ -414,7 +414,7 @@ static PyMethodDef sched_methods[] = {
 
 TYPE(Account, account_free, account_methods, NUMBER(Timeline, opens_at), NUMBER(Timeline, taken_s),
      {"waiting", T_INT, offsetof(Timeline, waiting), READONLY}, NUMBER(Account, slot_s),
-     NUMBER(Account, allowance_s),
+     NUMBER(Account, allowance_s), NUMBER(Account, unnamed),
      NUMBER(Account, theta), NUMBER(Account, growth), NUMBER(Account, room),
      NUMBER(Account, tightness), NUMBER(Account, reserve), NUMBER(Account, replies),
      NUMBER(Account, queued), NUMBER(Account, review_replies), NUMBER(Account, review_load),

@@ -13,6 +13,7 @@ class Account:
 
     slot_s: float  # what a probe takes that surely comes here
     allowance_s: float  # the least that a reply takes, as far as chances come true
+    unnamed: float  # of a family: its further chance, for that of each piece in a footprint
     theta: float  # with it, what a less sure one takes; see `pace.Pace`
     growth: float  # e^theta - 1
     opens_at: float

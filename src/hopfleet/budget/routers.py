@@ -7,6 +7,7 @@ known, an identity is a *newcomer*, and may be a piece of any router.
 import math
 from collections import Counter
 from collections.abc import Callable, Hashable, Iterable, Mapping
+from operator import attrgetter
 
 from hopfleet.aliases.hosts import LOCATED_REPLIES, Standing
 from hopfleet.budget._calendar import Account, Interface
@@ -25,6 +26,8 @@ FIRST_PART, SEEN_PART = 0.1, 0.2  # the second is the most that it gets for the 
 HOT_PART, SHORTEST_S = 0.25, 60.0  # a share is needed for this part of the hottest router's load
 # More than so many in one place, with nothing else in common, are a site with several routers.
 LODGERS_PER_SHARE = 48
+# A footprint names only so many. For each one that it names, so many others may answer instead.
+NAMED_PIECES, MOST_UNNAMED = 8, 2.0
 
 # Probes start at what fits beside the tightest router that has answered. But a round must end.
 MOST_TIGHTNESS = 5.0
@@ -44,6 +47,8 @@ class Router(Account):
         *("addresses", "gates", "hosted", "hosted_by", "identity", "pushed", "reviewed"),
         *("is_located", "standing", "known_since", "limits", "name", "pace", "remembered"),
     )
+
+    family: "Family"
 
     def __init__(self, identity: Address, usual: Pace, now: float) -> None:
         self.identity = identity
@@ -71,7 +76,8 @@ class Router(Account):
 
 
 class Family(Account):
-    __slots__ = ("size",)
+    __slots__ = ("busiest", "size")
+    busiest: Interface  # stands for all in the streams' samples, which it takes along if it leaves
     size: int
 
 
@@ -348,9 +354,8 @@ class Routers(dict[Address, Interface]):
             self._budget_listed(whole)
             if whole.hosted:
                 self._open_family(whole, taken)
-                pieces += [
-                    it for it in whole.hosted if getattr(it, "family", it) is not whole.family
-                ]
+                busiest = whole.family.busiest
+                pieces += [it for it in whole.hosted if getattr(it, "head", None) is not busiest]
         for piece in wholes | dict.fromkeys(pieces):
             self._share_accounts(piece)
             self.review(piece)
@@ -373,10 +378,14 @@ class Routers(dict[Address, Interface]):
                 part = pieces / account.size if isinstance(account, Family) else _slot_part(account)
                 family.owe(account.owed_s(self.now) * min(part, 1), self.now)
         family.size = before.total()
+        unlisted = [each for each in (whole, *whole.hosted) if not each.name]
+        if not hasattr(family, "busiest") or family.busiest.router not in unlisted:
+            family.busiest = max(unlisted, key=attrgetter("replies")).interface
         taken.add(family)
         self.set_pace(whole.family, pace(least(whole.pace.budget, self.usual.budget), self._share))
         lodgers = 0 if whole.name else sum([piece.standing.is_lodger for piece in whole.hosted])
-        whole.family.slot_s /= max(lodgers / LODGERS_PER_SHARE, 1)
+        family.slot_s /= max(lodgers / LODGERS_PER_SHARE, 1)
+        family.unnamed = min((len(whole.hosted) - lodgers) / NAMED_PIECES, MOST_UNNAMED)
 
     def _share_accounts(self, router: Router) -> None:
         whole, was_new = router.whole, hasattr(router, "block") and not hasattr(router, "family")
@@ -384,7 +393,7 @@ class Routers(dict[Address, Interface]):
             if hasattr(router, name):
                 delattr(router, name)
         if router is not whole:
-            router.family, router.head = whole.family, whole.interface
+            router.family, router.head = whole.family, whole.family.busiest
             # A hub whose addresses keep coming to light makes way for their first replies.
             whole.family.owe(was_new * router.replies * whole.family.slot_s, self.now)
         if not (whole.name or router.is_located or whole.is_located):
