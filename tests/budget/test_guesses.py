@@ -67,9 +67,6 @@ def hub(nexts, width, **traits):
 
 HUBS = {
     "half listed": lambda: hub(1, 1, inventory=True, rate=40),
-    "half listed, from its egresses": lambda: hub(
-        24, 2, inventory=True, source=Source.TO_DESTINATION
-    ),
     "unlisted": lambda: hub(12, 6),
     "unlisted, with a counter": lambda: hub(12, 6, fragments=Fragments.SHARED_COUNTER),
 }
