@@ -61,20 +61,22 @@ def play(tmp_path, monkeypatch):
     def play_with(kind, drawing, seed=0):
         monkeypatch.setattr(run, "Routers", kind)
         network = drawing.network()
-        return simulate(network, network.job(settings=Settings(seed=seed)), tmp_path, seed=seed)
+        job = network.job(settings=Settings(seed=seed))
+        return simulate(network, job, tmp_path / str(seed), seed=seed)
 
     return play_with
 
 
-def copying_loops(play, targets, silent):
+def copying_loops(play, targets, silent, seed=0):
     fates = [Fate.LOOP, Fate.LOOP, Fate.ANSWERS, Fate.DARK, Fate.LOOP]
     drawing = Drawing().sites("core agg pe ce", 1, targets, fates).set(silent, silent=True)
-    return play(copying(2, is_on_loop=True), drawing)
+    return play(copying(2, is_on_loop=True), drawing, seed)
 
 
 @known_issue("A loop that copies packets")
 def test_a_loop_that_copies_packets_overruns_nothing(play):
-    assert not copying_loops(play, 120, "").score.load.overruns
+    for seed in range(8):
+        assert not copying_loops(play, 120, "", seed).score.load.overruns
 
 
 @pytest.mark.parametrize(("targets", "silent"), [(12, ""), (120, ""), (12, "pe")])

@@ -7,7 +7,7 @@ from msgspec import structs
 
 from hopfleet.core.job import Settings
 from hopfleet.lab.emulator.drawing import Drawing
-from hopfleet.lab.emulator.tables import Fragments, Hashed, PortReply, Quirk, Source
+from hopfleet.lab.emulator.tables import Fragments, Hashed, PortReply, Quirk
 from hopfleet.lab.simulator import simulate
 from hopfleet.shard.keeper import Keeper
 from tests.budget.test_hubs import scattered

@@ -30,7 +30,7 @@ class Fleet(Counter):
     def request(self, vantage, prefix, footprint, like=("step",)):
         request, target = Request(), bytes(JOB.targets.address[prefix])
         request.flow, request.hop_limit = Flow(vantage, Method.UDP, target, 0, prefix), 9
-        request.footprint = tuple(footprint)
+        request.footprint, request.step = tuple(footprint), like[0]
         request.streams, request.flags = self.outlook.sort(request.flow, 9, footprint, like)
         return request
 
