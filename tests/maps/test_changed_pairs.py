@@ -1,6 +1,7 @@
 """How `diff` says that each pair has changed, and what it blames."""
 
 import json
+from dataclasses import replace
 from itertools import product
 
 import numpy as np
@@ -243,3 +244,25 @@ def test_a_slower_last_link_is_never_the_same(tmp_path, replies, expected):
     for _ in range(replies - 1):
         new.hop(0, 0, 3, 9, rtt_ms=110)
     assert changes(built(tmp_path, old, new), (0, 0)) == [[expected]]
+
+
+def test_an_ending_has_not_changed_just_because_its_only_witness_was_away(tmp_path):
+    old, new = Sketch(1), Sketch(1)
+    old.route(0, 0, [1, 2, 9], Ending.REACHED)
+    new.route(1, 0, [1, 2, 9], Ending.DARK)
+    maps = built(tmp_path, old, new)
+    assert (diff(*maps).ending_count, changes(maps, (1, 0))) == (0, [["unconfirmed"]])
+
+
+@pytest.mark.parametrize(("silent", "expected"), [(10, "ending"), (1, "unconfirmed")])
+def test_a_watched_pair_that_lost_its_answer_borrows_none(tmp_path, silent, expected):
+    rounds = Sketch(1), Sketch(1)
+    for sketch in rounds:
+        sketch.job = replace(sketch.job, watched=((1, 0),))
+        sketch.route(0, 0, [1, 2, 9], Ending.REACHED)
+        sketch.probe(1, 0, [1, 2, 9])
+        sketch.approach(1, [1, 2])
+        sketch.add("crossings", 0, 1, 2, 2)
+    rounds[0].hop(1, 0, 4, "2001:db8:1::1", outcome=Outcome.REACHED)
+    rounds[1].probe(1, 0, [1, 2, 9, *[None] * silent])
+    assert changes(built(tmp_path, *rounds), (0, 0), (1, 0)) == [[], [expected]]

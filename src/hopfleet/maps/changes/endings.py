@@ -8,9 +8,9 @@ from hopfleet.core.findings import Ending
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.arcs import rows_at
-from hopfleet.maps.arrays import NONE, Array, find
+from hopfleet.maps.arrays import NONE, Array, find, search
 from hopfleet.maps.changes.alignment import Alignment
-from hopfleet.maps.endings import ending_of
+from hopfleet.maps.endings import ending_of, may_share_ending
 
 Pairs: TypeAlias = tuple[Array, Array]  # vantages and prefixes
 
@@ -27,15 +27,28 @@ def compare_endings(both: Alignment, earlier: Pairs, later: Pairs) -> tuple[Arra
 
 
 def end_otherwise(both: Alignment, old_ids: Array, new_ids: Array) -> Array:
-    """Whether each prefix does, and not just because another vantage has traced it."""
+    """Whether each prefix does, and not just because another vantage has traced it. One of its two
+    tracers must have seen both endings, and neither the same one twice."""
     differ = _of_prefixes(both.old.index, old_ids) != _of_prefixes(both.new.index, new_ids)
+    is_witnessed = np.zeros_like(differ)
     for side, ids, others in (both.old, old_ids, new_ids), (both.new, new_ids, old_ids):
         rows = np.flatnonzero(differ)
         tracers = side.other_vantages(side.index.prefixes.vantage[ids[rows]])
         rows, tracers = rows[tracers != NONE], tracers[tracers != NONE]
         theirs, is_own = _of_pairs(side.other.index, tracers, others[rows])
         differ[rows[is_own & (theirs == _of_prefixes(side.index, ids[rows]))]] = False
-    return np.asarray(differ)
+        is_dark = (ix.high(theirs) == Ending.DARK) & _met_silence(
+            side.other.index, tracers, others[rows]
+        )
+        is_witnessed[rows[is_own | is_dark]] = True
+    return np.asarray(differ & is_witnessed)
+
+
+def _met_silence(index: ix.Index, vantages: Array, prefixes: Array) -> Array:
+    start = ix.reply_key(prefixes, vantages, 0, 0)
+    return np.asarray(
+        search(index.dead_ends.key, start) < search(index.dead_ends.key, start + (1 << 16))
+    )
 
 
 def _of_prefixes(index: ix.Index, prefixes: Array) -> Array:
@@ -53,11 +66,15 @@ def _of_pairs(index: ix.Index, vantages: Array, prefixes: Array) -> tuple[Array,
     is_own[refused] = True
     # Only the few whose own results disagree with their prefix's are read one by one.
     is_odd = has_arrived & (ix.high(endings) != Ending.REACHED)
-    is_odd |= find(index.watched_ends.key, keys) != NONE
+    is_watched = find(index.watched_ends.key, keys) != NONE
+    is_odd |= is_watched
     agrees = endings[refused] == ix.pair_key(np.array(Ending.UNREACHABLE), refusals.code[rows])
     agrees &= refusals.outcome[rows] == Outcome.UNREACHABLE
     is_odd[refused[~agrees & ~has_arrived[refused]]] = True
     for pair in np.flatnonzero(is_odd).tolist():
         own = ending_of(index, int(vantages[pair]), int(prefixes[pair]), ())
         endings[pair], is_own[pair] = int(own.ending) << 32 | (own.code or 0), not own.borrowed
+        # Its full trace would have got the answer that other vantages did.
+        if own.borrowed and is_watched[pair] and not may_share_ending(index, int(prefixes[pair])):
+            endings[pair] = Ending.INCONCLUSIVE << 32
     return endings, is_own
