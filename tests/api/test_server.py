@@ -1,6 +1,7 @@
 import asyncio
 import base64
 import json
+import math
 import re
 import shutil
 import threading
@@ -17,9 +18,10 @@ from prometheus_client.parser import text_string_to_metric_families
 from hopfleet.api import access, event_routes, routes
 from hopfleet.api.backend import SavedMaps
 from hopfleet.api.history import MAX_SAMPLES, Recorder
-from hopfleet.api.library import Lane
+from hopfleet.api.library import Lane, SharedLookup
 from hopfleet.client import Client
 from hopfleet.core.errors import HopfleetError, InputError
+from hopfleet.maps import checksums
 from hopfleet.maps.manifest import read_manifest, write_manifest
 from hopfleet.net import Unavailable
 from hopfleet.net.tokens import Scope, token_file
@@ -234,3 +236,38 @@ def test_a_users_compressed_file_is_not_sent_for_the_maps(serve, maps, tmp_path)
     url, header = serve(SavedMaps([copy])), {"Accept-Encoding": "gzip"}
     sent = fetch(url, "/v1/maps/2/files/manifest.json", **header).body
     assert sent == (copy / "manifest.json").read_bytes()
+
+
+@pytest.mark.parametrize(
+    ("name", "route"),
+    [("index/prefixes.arrow", "unfinished"), ("links.parquet", "files/links.parquet")],
+)
+def test_a_map_that_decays_while_it_is_served_is_refused(
+    serve, maps, tmp_path, monkeypatch, name, route
+):
+    monkeypatch.setattr(checksums, "stamp", lambda path: ())
+    monkeypatch.setattr(checksums, "CHECKING_SHARE", math.inf)
+    url = serve(SavedMaps([copy := shutil.copytree(maps[1], tmp_path / "map")]))
+    assert fetch(url, f"/v1/maps/2/{route}").status == 200
+    with (copy / name).open("r+b") as file:
+        file.seek(100)
+        file.write(b"rot")
+    assert fetch(url, f"/v1/maps/2/{route}").status == 503
+
+
+def test_a_burst_shares_its_lookups_but_none_that_began_before_it():
+    async def read():
+        reads.append(number := len(reads))
+        await asyncio.sleep(0.05)
+        return number
+
+    async def bursts():
+        lookup = SharedLookup(read)
+        first = asyncio.gather(*(lookup() for _ in range(1000)))
+        while not reads:
+            await asyncio.sleep(0)
+        second = asyncio.gather(*(lookup() for _ in range(1000)))
+        return {*await first}, {*await second}
+
+    reads = []
+    assert asyncio.run(bursts()) == ({0}, {1})

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import AbstractAsyncContextManager, asynccontextmanager
+from functools import lru_cache
 from pathlib import Path
 from typing import Protocol
 
@@ -30,7 +31,7 @@ class Backend(Protocol):
     async def versions(self) -> Sequence[int]:
         """The published maps that are still kept, oldest first, and as fresh as `latest`."""
 
-    async def map_id(self, version: int) -> str:
+    async def manifest(self, version: int) -> Manifest:
         """Of one of those."""
 
     def open_map(self, version: int) -> AbstractAsyncContextManager[Path]:
@@ -91,8 +92,8 @@ class SavedMaps(_NoFleet):
     async def versions(self) -> list[int]:
         return sorted(self._maps)
 
-    async def map_id(self, version: int) -> str:
-        return self._maps[version][0].id
+    async def manifest(self, version: int) -> Manifest:
+        return self._maps[version][0]
 
     @asynccontextmanager
     async def open_map(self, version: int) -> AsyncIterator[Path]:
@@ -110,11 +111,13 @@ def _require(manifest: Manifest, directory: Path) -> None:
         raise OSError(f"{directory} holds another map now; serve it again")
 
 
-def latest_kept(kept: KeptMaps) -> Manifest | None:
+def latest_kept(
+    kept: KeptMaps, read: Callable[[Path], Manifest] = read_manifest
+) -> Manifest | None:
     """Reading a manifest checks its whole map, so this goes no further back than it must."""
     manifests: list[Manifest] = []
     for version in reversed(kept.versions()):
-        manifests.append(read_manifest(kept.directory(version)))
+        manifests.append(read(kept.directory(version)))
         if not manifests[-1].is_empty:
             break
     return latest_of(manifests)
@@ -125,19 +128,20 @@ class SavedState(_NoFleet):
 
     def __init__(self, kept: KeptMaps, events: Callable[[], EventLog] = EventLog) -> None:
         self._kept, self._events = kept, events
+        self._manifest_in = lru_cache(read_manifest)  # as it was when its map was checked
 
     async def events(self, query: Query) -> Page:
         return (await asyncio.to_thread(self._events)).page(query)
 
     async def latest(self) -> Manifest | None:
-        return await asyncio.to_thread(latest_kept, self._kept)
+        return await asyncio.to_thread(latest_kept, self._kept, self._manifest_in)
 
     async def versions(self) -> list[int]:
         return await asyncio.to_thread(self._kept.versions)
 
-    async def map_id(self, version: int) -> str:
+    async def manifest(self, version: int) -> Manifest:
         async with self.open_map(version) as directory:
-            return read_manifest(directory).id
+            return self._manifest_in(directory)
 
     @asynccontextmanager
     async def open_map(self, version: int) -> AsyncIterator[Path]:

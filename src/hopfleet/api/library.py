@@ -1,20 +1,20 @@
 """Published maps by version, and the threads that answer questions about them."""
 
 import asyncio
-from collections.abc import AsyncIterator, Callable, Hashable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Hashable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from functools import lru_cache
 from pathlib import Path
-from typing import NamedTuple, TypeVar, cast
+from typing import Generic, NamedTuple, TypeVar, cast
 
 from aiohttp import web
 
 from hopfleet.api.backend import Backend
-from hopfleet.core.errors import HopfleetError
-from hopfleet.maps.checksums import stamp
+from hopfleet.core.errors import HopfleetError, InputError
+from hopfleet.maps.checksums import Damaged
 from hopfleet.maps.contents import check_files
-from hopfleet.maps.manifest import ID_DIGITS, Manifest, baseline_among, read_manifest
+from hopfleet.maps.manifest import ID_DIGITS, MANIFEST, Manifest, baseline_among, holds
 from hopfleet.maps.reader import Map
 from hopfleet.store import NotKept
 
@@ -22,8 +22,8 @@ T = TypeVar("T")
 
 OPEN_MAPS = 3  # an open map keeps its files on disk even after pruning
 KEPT_ANSWERS = 32
-CHECKED_FILES = 1024
 LOOKUP_TIMEOUT_S = 3.0
+GATHER_S = 0.25  # the longest that a lookup waits for the one before
 NO_MAP_YET = "no map has been published yet"
 
 
@@ -49,6 +49,26 @@ class Lane:
         self._threads.shutdown(wait=False, cancel_futures=True)
 
 
+class SharedLookup(Generic[T]):
+    """One quorum read serves all who asked before it began, so nobody gets a stale answer."""
+
+    def __init__(self, read: Callable[[], Awaitable[T]]) -> None:
+        self._read = read
+        self._next: asyncio.Task[T] | None = None
+        self._running: asyncio.Task[T] | None = None
+
+    async def __call__(self) -> T:
+        self._next = self._next or asyncio.create_task(self._take_turn())
+        return await asyncio.shield(self._next)
+
+    async def _take_turn(self) -> T:
+        if self._running and not self._running.done():
+            await asyncio.wait([self._running], timeout=GATHER_S)
+        self._running, self._next = self._next, None
+        async with asyncio.timeout(LOOKUP_TIMEOUT_S):
+            return await self._read()
+
+
 class Library:
     def __init__(self, backend: Backend) -> None:
         self._quick = Lane(threads=3, max_waiting=1024)
@@ -56,16 +76,13 @@ class Library:
         self._backend = backend
         self._load = lru_cache(OPEN_MAPS)(Map)
         self._kept = lru_cache(KEPT_ANSWERS)(self._work_out)
-        self._checked = lru_cache(CHECKED_FILES)(lambda at, name, _stamp: check_files(at, [name]))
+        self._versions, self._latest = SharedLookup(backend.versions), SharedLookup(backend.latest)
 
     async def versions(self) -> list[int]:
-        async with asyncio.timeout(LOOKUP_TIMEOUT_S):
-            return list(await self._backend.versions())
+        return list(await self._versions())
 
     async def latest(self) -> Manifest:
-        async with asyncio.timeout(LOOKUP_TIMEOUT_S):
-            latest = await self._backend.latest()
-        if latest is None:
+        if (latest := await self._latest()) is None:
             raise web.HTTPNotFound(reason=NO_MAP_YET)
         return latest
 
@@ -82,15 +99,27 @@ class Library:
         if len(name) == ID_DIGITS:
             for version in reversed(versions):
                 with suppress(NotKept):
-                    if await self._backend.map_id(version) == name:
+                    if (await self.manifest(version)).id == name:
                         return MapName(version, name)
         elif int(name) in versions:
-            return MapName(int(name), await self._backend.map_id(int(name)))
+            return MapName(int(name), (await self.manifest(int(name))).id)
         raise web.HTTPNotFound(reason=f"map {name} is not published, or no longer kept")
 
     async def manifest(self, version: int) -> Manifest:
+        return await self._backend.manifest(version)
+
+    @asynccontextmanager
+    async def open_map(self, version: int) -> AsyncIterator[Path]:
+        """Its manifest vouches for all other files, and has no checksum there itself."""
         async with self._backend.open_map(version) as directory:
-            return read_manifest(directory)
+            if not holds(directory, manifest := await self.manifest(version)):
+                raise Damaged(directory / MANIFEST, "it is not as published")
+            try:
+                yield directory
+            except InputError:
+                if holds(directory, manifest):
+                    raise
+                raise HopfleetError(f"map {version} was removed meanwhile") from None
 
     async def before(self, version: int) -> int:
         earlier: list[Manifest] = []
@@ -103,11 +132,11 @@ class Library:
 
     async def check(self, directory: Path, name: str) -> None:
         """Of a file that is about to be handed out."""
-        await self._quick.run(lambda: self._checked(directory, name, stamp(directory / name)))
+        await self._quick.run(lambda: check_files(directory, [name]))
 
     async def ask(self, question: Callable[..., T], version: int, *arguments: object) -> T:
         """`question(map, *arguments)`, for one that takes milliseconds."""
-        async with self._backend.open_map(version) as directory:
+        async with self.open_map(version) as directory:
             answer = await self._quick.run(lambda: self._work_out(question, [directory], arguments))
         return cast(T, answer)
 
@@ -135,8 +164,7 @@ class Library:
     @asynccontextmanager
     async def _opened(self, versions: Sequence[int]) -> AsyncIterator[tuple[Path, ...]]:
         async with AsyncExitStack() as pins:
-            open_map = self._backend.open_map
-            yield tuple([await pins.enter_async_context(open_map(each)) for each in versions])
+            yield tuple([await pins.enter_async_context(self.open_map(each)) for each in versions])
 
     def _work_out(
         self, question: Callable[..., object], maps: Sequence[Path], arguments: Sequence[object]

@@ -94,7 +94,7 @@ async def manifest(call: Call) -> Manifest:
 async def files(call: Call) -> answers.Files:
     """A map's files. Together they make a directory for `--map`."""
     version = await call.version()
-    async with call.backend.open_map(version) as directory:
+    async with call.library.open_map(version) as directory:
         found = [
             answers.File(name, path.stat().st_size) for name, path in map_files(directory).items()
         ]
@@ -109,7 +109,7 @@ async def file(call: Call) -> web.StreamResponse:
         url = call.request.match_info.route.url_for(version=str(version), name=name)
         raise web.HTTPTemporaryRedirect(url)
     async with AsyncExitStack() as stack:
-        directory = await stack.enter_async_context(call.backend.open_map(version))
+        directory = await stack.enter_async_context(call.library.open_map(version))
         if (path := map_files(directory).get(name)) is None:
             raise web.HTTPNotFound(reason=f"map {version} has no such file")
         await call.library.check(directory, name)

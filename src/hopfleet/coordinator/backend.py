@@ -41,7 +41,7 @@ class FleetBackend:
     def __init__(self, config: Config, name: str) -> None:
         self._view = View(config, name)
         self._catalogue = Catalogue(self._view.store)
-        self._ids: dict[int, str] = {}
+        self._manifests: dict[int, Manifest] = {}
 
     async def latest(self) -> Manifest | None:
         try:  # by the record if there is one, so that whoever sees a map finds its round over
@@ -56,10 +56,10 @@ class FleetBackend:
         except Unavailable:
             return await self._catalogue.versions()
 
-    async def map_id(self, version: int) -> str:
-        if version not in self._ids:
-            self._ids[version] = (await self._catalogue.manifest(version)).id
-        return self._ids[version]
+    async def manifest(self, version: int) -> Manifest:
+        if version not in self._manifests:
+            self._manifests[version] = await self._catalogue.manifest(version)
+        return self._manifests[version]
 
     def open_map(self, version: int) -> AbstractAsyncContextManager[Path]:
         return self._view.store.open_map(version)

@@ -1,6 +1,7 @@
 """Checksums for every block of a map's files, so that a reader checks only what it reads."""
 
 import mmap
+import time
 import zlib
 from concurrent.futures import Executor
 from functools import partial
@@ -17,6 +18,7 @@ from hopfleet.maps.arrays import Array
 CHECKSUMS = "checksums.msgpack"
 BLOCK = 1 << 16  # bytes
 FEW_ROWS = 100_000  # for more, it is quicker to check their whole column
+CHECKING_SHARE = 0.05  # of its time, at most, that a reader spends on checking open files again
 
 
 class Damaged(InputError):
@@ -69,7 +71,8 @@ class MapFiles:
 
     def __init__(self, directory: Path, checksum: int | None) -> None:
         self._directory = directory
-        self._opened: dict[Path, tuple[int, ...]] = {}
+        self._opened: dict[MappedFile, tuple[int, ...]] = {}
+        self._trusted_until = 0.0
         self.listed: dict[str, _Sums] = {}
         if checksum is not None:
             content = (path := directory / CHECKSUMS).read_bytes()
@@ -78,13 +81,21 @@ class MapFiles:
             self.listed = msgspec.msgpack.decode(content, type=dict[str, _Sums])
 
     def open(self, name: str) -> "MappedFile":
-        path = self._directory / name
-        self._opened[path] = stamp(path)
-        return MappedFile(path, self.listed.get(name))
+        before = stamp(path := self._directory / name)
+        self._opened[file := MappedFile(path, self.listed.get(name))] = before
+        return file
 
     def have_changed(self) -> bool:
-        """Since they were opened. A mapped file shows what is written into it, unchecked."""
-        return any(stamp(path) != before for path, before in self._opened.items())
+        """Since they were opened. A mapped file shows what is written into it, unchecked, and also
+        what decays on the disk, which changes no stamp."""
+        if any(stamp(file.path) != before for file, before in self._opened.items()):
+            return True
+        if time.monotonic() > self._trusted_until:
+            began = time.thread_time()
+            if not all(file.is_sound() for file in self._opened):
+                return True
+            self._trusted_until = time.monotonic() + (time.thread_time() - began) / CHECKING_SHARE
+        return False
 
     def check(self, name: str, file: IO[bytes]) -> None:
         """Read it to its end."""
@@ -122,11 +133,20 @@ class MappedFile:
         """Whether any was new."""
         fresh = set(blocks[self.unchecked[blocks]].tolist())
         for block in sorted(fresh):
-            start = block * BLOCK
-            if zlib.crc32(memoryview(self.content)[start : start + BLOCK]) != self._expected[block]:
-                raise Damaged(self.path, f"wrong checksum after byte {start:,}")
+            if not self._matches(block):
+                raise Damaged(self.path, f"wrong checksum after byte {block * BLOCK:,}")
             self.unchecked[block] = False
         return bool(fresh)
+
+    def is_sound(self) -> bool:
+        """Now, whatever was checked before."""
+        is_sound = all(map(self._matches, range(len(self._expected))))
+        self.content.madvise(mmap.MADV_DONTNEED)
+        return is_sound
+
+    def _matches(self, block: int) -> bool:
+        content = memoryview(self.content)[block * BLOCK : (block + 1) * BLOCK]
+        return bool(zlib.crc32(content) == self._expected[block])
 
 
 class CheckedColumn(NDArrayOperatorsMixin):
