@@ -65,8 +65,9 @@ class PrefixTable:
             rows[chunk] = self._try_each_length(_octets(wanted[chunk]))
         return rows
 
-    def lengths(self, rows: Rows) -> NDArray[np.uint8]:
-        return _octets(self._keys[rows])[:, 16]
+    def are_shorter(self, rows: Rows, length: int) -> NDArray[np.bool_]:
+        """Than that, and than some other prefix of the table."""
+        return np.asarray(_octets(self._keys[rows])[:, 16] < min(length, self._lengths[0]))
 
     def within(self, prefix: Prefix) -> Rows:
         """The rows of the prefix itself and of all that are more specific."""

@@ -49,6 +49,6 @@ def _filled(asns: Array, keys: Array, table: PrefixTable, origins: Array) -> Arr
     unknown = np.flatnonzero(asns == 0)
     rows = table.longest(keys[unknown])
     found = np.flatnonzero(rows != NONE)
-    found = found[table.lengths(rows[found]) >= SHORTEST_ROUTE]
+    found = found[~table.are_shorter(rows[found], SHORTEST_ROUTE)]
     asns[unknown[found]] = origins[rows[found]]
     return asns
