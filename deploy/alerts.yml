@@ -12,10 +12,14 @@ groups:
         annotations:
           summary: "Replica {{ $labels.replica }} is down, catching up or out of disk."
       - alert: HopfleetDiskIsFilling
-        # A round writes in bursts and prunes at its end, so the trend is taken over several.
+        # A round writes in bursts and prunes at its end, so the trend is taken over several,
+        # and only once there is a day of samples.
         expr: >-
           min by (replica) (hopfleet_replica_disk_free_bytes / hopfleet_replica_disk_bytes) < 0.1
-          or min by (replica) (predict_linear(hopfleet_replica_disk_free_bytes[1d], 2 * 86400)) < 0
+          or min by (replica) (
+            predict_linear(hopfleet_replica_disk_free_bytes[1d], 2 * 86400)
+            and hopfleet_replica_disk_free_bytes offset 1d
+          ) < 0
         for: 30m
         annotations:
           summary: "The disk of {{ $labels.replica }} is nearly full, or will be in two days. Lower `keep_maps`."

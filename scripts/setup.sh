@@ -21,21 +21,25 @@ install_project() {
     echo "$wanted $root" >"$stamp"
 }
 
-# Unpack the distribution's etcd into .vendor: no root is needed, and no service starts.
-install_etcd() {
-    if command -v etcd >/dev/null; then
+# unpack_program PROGRAM PACKAGE [VERSION]: into .vendor, which needs no root and starts no service.
+unpack_program() {
+    if command -v "$1" >/dev/null; then
         return
     fi
     if ! command -v apt-get >/dev/null; then
-        echo "Please put etcd 3.4 or later on the PATH." >&2
+        echo "Please put $1${3:+ $3 or later} on the PATH." >&2
         return 1
     fi
-    echo "Installing etcd into $root/.vendor" >&2
+    echo "Installing $1 into $root/.vendor" >&2
     local apt="$root/.vendor/apt"
     local options=(-qq -o "Dir::State::Lists=$apt/lists" -o "Dir::Cache=$apt"
         -o "APT::Sandbox::User=$(id -un)")
     mkdir -p "$apt/lists/partial"
     apt-get "${options[@]}" update
-    (cd "$apt" && apt-get "${options[@]}" download etcd-server && dpkg -x etcd-server_*.deb ..)
+    (cd "$apt" && apt-get "${options[@]}" download "$2" && dpkg -x "$2"_*.deb ..)
     rm -r "$apt"
+}
+
+install_etcd() {
+    unpack_program etcd etcd-server 3.4
 }
