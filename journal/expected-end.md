@@ -40,3 +40,7 @@ Its length alone said nothing of a round that is behind, and counted its pauses.
 The end is now plus what the last round still took from as many probes. Within 3% of them the clock decides, since a tail has almost none: interpolating there put a 500 s round's end 105 s early.
 
 Scaling by this round's pace was left out, as one pause would then multiply the rest. The rule has unit tests only, and was not compared with real rounds.
+
+## No end by pace
+
+Time over progress² [was far off](bugs/expected-end-was-a-guess.md), and is gone.

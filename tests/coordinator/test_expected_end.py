@@ -15,16 +15,22 @@ def status_at(progress, now, state=PROBING):
     return status_from([shard(progress), shard(progress, number=1)], now, state)
 
 
-@pytest.mark.parametrize(("progress", "now"), [(0.9999, 2800.0), (0.95, 9000.0), (0.8, 1030.0)])
-def test_no_end_is_promised_that_rests_on_a_rounds_tail(progress, now):
+@pytest.mark.parametrize(
+    ("progress", "now"), [(0.5, 1200.0), (0.9999, 2800.0), (0.95, 9000.0), (0.8, 1030.0)]
+)
+def test_no_end_is_promised_by_a_rounds_own_pace(progress, now):
     status = status_at(progress, now)
     assert status.expected_end is None
     assert "100%" not in "".join(render.status(FleetStatus(time=now, round=status)))
 
 
-def test_a_paused_or_publishing_round_has_no_expected_end():
-    assert status_at(0.5, 1200.0).expected_end == 1800.0
-    for state in replace(PROBING, paused=True), PROBING.sealed():
+def test_a_paused_or_publishing_round_has_no_expected_end(tmp_path):
+    last = Sketch().build(tmp_path).manifest
+    probing = replace(
+        PROBING, manifest=replace(last, started=0, finished=800, targets=200, partial=False)
+    )
+    assert status_at(0.5, 1200.0, probing).expected_end == 1800.0
+    for state in replace(probing, paused=True), probing.sealed():
         assert status_at(0.5, 1200.0, state).expected_end is None
 
 
@@ -37,7 +43,7 @@ def test_a_round_is_expected_to_take_as_long_as_the_last_while_it_is_like_that(t
         Sketch().build(tmp_path).manifest, started=0, finished=500, targets=200, partial=False
     )
     assert end(0.01, 1005.0) == end(0.5, 1100.0) == end(0.99, 1490.0) == 1500.0
-    assert end(0.5, 1400.0) == 2600.0
+    assert end(0.5, 1400.0) is None
     assert end(0.01, 1005.0, targets=20) is end(0.01, 1005.0, partial=True) is None
     assert end(0.99, 1510.0) is None
 
@@ -51,7 +57,7 @@ def quick_then_slow(paused_s=0):
 
 def test_the_end_moves_by_as_much_as_a_round_is_behind_the_last_ones_course(tmp_path):
     def end(probes, now):
-        shards = [replace(shard(0.5, number=n), probes=probes // 2) for n in range(2)]
+        shards = [replace(shard(probes / 2050, number=n), probes=probes // 2) for n in range(2)]
         return status_from(shards, now, replace(PROBING, manifest=last)).expected_end
 
     last = Sketch().build(tmp_path).manifest
@@ -59,7 +65,7 @@ def test_the_end_moves_by_as_much_as_a_round_is_behind_the_last_ones_course(tmp_
     assert end(1000, 1050.0) == end(2000, 1100.0) == end(2030, 1450.0) == 1500.0
     assert end(1000, 1250.0) == pytest.approx(1700, abs=5)
     assert end(1600, 1040.0) == pytest.approx(1460, abs=5)
-    assert end(2000, 1600.0) > 1600
+    assert end(2000, 1600.0) is None
 
 
 def test_a_dry_run_leaves_out_the_last_rounds_pause(tmp_path):

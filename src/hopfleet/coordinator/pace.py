@@ -10,9 +10,6 @@ from hopfleet.maps.manifest import Manifest
 
 CHECKS = 0.1  # of a round, come after its shards have mapped all their targets
 MIN_PROGRESS = 0.25  # below this, the pace so far says little about the end
-# A round's last work waits for a few routers' budgets, for as long as they take. The pace so far
-# says nothing of that, so it gives no end that would rest on the last tenth, or minute.
-MAX_PROGRESS, MIN_LEFT_S = 0.9, 60.0
 SETBACK = 0.01  # in a shard's progress, as after a takeover or a route change
 ABOUT = 0.03  # by which the probes of two like rounds differ
 UNLIKE = 2.0  # a factor in size or pace, from which on the last round is no guide
@@ -35,29 +32,26 @@ def remark(round: Round, tallies: Mapping[int, Tally], shards: Sequence[ShardSta
     return None
 
 
-def length_by_pace(round: Round, tallies: Mapping[int, Tally], now: float) -> float | None:
-    """The slowest shard decides. It does its quick work first: half takes a quarter of the time."""
+def least_length(round: Round, tallies: Mapping[int, Tally], now: float) -> float | None:
+    """The slowest shard decides. It does its quick work first, so its pace gives only a bound."""
     slowest = _slowest(round, tallies)
     if slowest < MIN_PROGRESS or any(tally.passes > 1 for tally in tallies.values()):
         return None
-    return (now - round.started) / slowest**2
+    return (now - round.started) / slowest
 
 
 def expected_end(
     round: Round, tallies: Mapping[int, Tally], last: Manifest | None, now: float
 ) -> float | None:
-    """By the course of the last round while this one is like it, or else by its own pace."""
-    length_s, taken_s = length_by_pace(round, tallies, now), now - round.started
-    targets = sum(tally.targets for tally in tallies.values())
-    if last and not last.partial and _are_alike(targets, last.targets):
-        at_s = _place_in(last, sum(tally.probes for tally in tallies.values()), taken_s)
-        expected_s = taken_s + last.working_s - at_s
-        own_s = expected_s if last.course else length_s or expected_s
-        if at_s < last.working_s and _are_alike(own_s, last.working_s):
-            return round.started + expected_s
-    if not length_s or _slowest(round, tallies) > MAX_PROGRESS:
+    """By the course of the last round, while this one is like it. Any other would be a guess."""
+    targets, taken_s = sum(tally.targets for tally in tallies.values()), now - round.started
+    if not last or last.partial or not _are_alike(targets, last.targets):
         return None
-    return end if (end := round.started + length_s) >= now + MIN_LEFT_S else None
+    at_s = _place_in(last, sum(tally.probes for tally in tallies.values()), taken_s)
+    expected_s = taken_s + last.working_s - at_s
+    is_alike = at_s < last.working_s and _are_alike(expected_s, last.working_s)
+    is_possible = expected_s >= (least_length(round, tallies, now) or 0)
+    return round.started + expected_s if is_alike and is_possible else None
 
 
 def _place_in(last: Manifest, probes: int, taken_s: float) -> float:

@@ -216,7 +216,7 @@ def round_status(
         phase = "paused" if state.paused else "probing"
         progress = pace.progress(round, by_shard)
     end = pace.expected_end(round, by_shard, state.manifest, now) if phase == "probing" else None
-    latest = end or max(now, round.started + (pace.length_by_pace(round, by_shard, now) or 0))
+    latest = end or max(now, round.started + (pace.least_length(round, by_shard, now) or 0))
     due = state.next_start(every_s)
     return RoundStatus(
         number=round.number,
