@@ -48,7 +48,7 @@ def test_another_ending_shows_in_the_history_and_the_changes(opened):
 
 
 def test_a_move_names_the_interface_that_the_old_path_had(opened):
-    expect(opened.locator("#changes td .chip").first).to_have_text("link down")
+    expect(opened.locator("#changes td .chip").first).to_have_text("link down, or routed round")
     opened.get_by_role("tab", name="prefixes moved").click()
     expect(opened.locator("#changes td")).to_have_text([prefix(1), ip(6), ip(8)])
     opened.locator("#changes").get_by_text(prefix(1)).click()

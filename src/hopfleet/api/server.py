@@ -22,6 +22,7 @@ from hopfleet.api.history import SAMPLE_S, Recorder
 from hopfleet.api.library import LOOKUP_TIMEOUT_S, Library
 from hopfleet.api.routes import ROUTES
 from hopfleet.core.errors import HopfleetError, InputError
+from hopfleet.maps import words
 from hopfleet.maps.checksums import Damaged
 from hopfleet.net import join_address, split_address
 from hopfleet.net.network import listen_host
@@ -87,6 +88,7 @@ class _Server:
                 self._scopes[added] = route.scope
         app.router.add_get("/v1/openapi.json", _description)
         app.router.add_get("/", _index)
+        app.router.add_get("/page/vocabulary.js", _vocabulary)
         app.router.add_static("/page", PAGE)
         app.on_response_prepare.append(_add_headers)
         return app
@@ -146,6 +148,12 @@ def _json(answer: object, status: int = 200, headers: dict[str, str] | None = No
 
 async def _description(request: web.Request) -> web.Response:
     return _json(openapi.describe(ROUTES))
+
+
+async def _vocabulary(request: web.Request) -> web.Response:
+    tables = {name: value for name, value in vars(words).items() if name.isupper()}
+    module = b"export default " + msgspec.json.encode(tables)
+    return web.Response(body=module, content_type="text/javascript")
 
 
 async def _index(request: web.Request) -> web.FileResponse:

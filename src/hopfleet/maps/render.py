@@ -2,45 +2,10 @@
 
 from collections.abc import Iterable, Iterator, Sequence, Sized
 
-from hopfleet.maps import answers
+from hopfleet.maps import answers, words
 
 _ESTIMATED = "Estimated from a sample of the paths; --exact counts them all."
-PARTIAL = "which is partial: its round was cancelled, or met an outage"
 _NO_ADDRESS = {"silent": "*", "unknown": "?"}
-_SCOPES = {"prefix": "this prefix", "tree": "its tree", "other_trees": "other trees"}
-_ENDINGS = {
-    "reached": "the target answered",
-    "dark": "nothing answers after the last hop",
-    "unreachable": "a router called the target unreachable",
-    "packet_too_big": "a router called the probe too big",
-    "loop": "the path loops",
-    "no_reply": "no router answered",
-    "hop_limit": "the path was still going on at the last hop limit tried",
-    "blocked": "it is on the blocklist",
-    "no_vantage": "no agent was alive",
-    "inconclusive": "its answers disagreed, or its agents were lost",
-    "abandoned": "the planner kept failing on it, or used up its probes",
-    "cancelled": "the round was cancelled before its turn",
-    "no_result": "the round ended before its turn",
-}
-_BASES = {
-    "quoted": "the target's own answer puts it right behind the last hop",
-    "agreed": "several vantages end at the last hop",
-    "single": "only one vantage is known to end at the last hop",
-    "likely": "two readings fit, and the signs favour the first",
-    "disputed": "other vantages end elsewhere, and may have got further",
-    "ambiguous": "two readings fit, and nothing favours either",
-}
-# Destination Unreachable, by code (RFC 4443, 3.1).
-_UNREACHABLE = {
-    0: "no route",
-    1: "administratively prohibited",
-    2: "beyond the source's scope",
-    3: "address unreachable",
-    4: "port unreachable",
-    5: "source address refused",
-    6: "reject route",
-}
 
 
 def table(rows: Iterable[Sequence[object]], indent: str = "  ") -> Iterator[str]:
@@ -70,7 +35,7 @@ def _one_way(delay_ms: float | None) -> str | None:
 
 
 def unreachable(code: int) -> str:
-    return _UNREACHABLE.get(code, f"unreachable, code {code}")
+    return words.UNREACHABLE.get(code, f"unreachable, code {code}")
 
 
 def counted(number: int, one: str, many: str = "") -> str:
@@ -78,13 +43,13 @@ def counted(number: int, one: str, many: str = "") -> str:
 
 
 def source(version: int, is_partial: bool) -> str:
-    return f"from map {version}" + f", {PARTIAL}" * is_partial
+    return f"from map {version}" + f", {words.PARTIAL}" * is_partial
 
 
 def _evidence(hop: answers.Hop | answers.DetailedHop) -> str:
     if hop.support:
         flows = counted(hop.support.flows, "flow")
-        return f"inferred ({flows} to {_SCOPES[hop.support.scope]})"
+        return f"inferred ({flows} to {words.SCOPES[hop.support.scope]})"
     if hop.evidence == "silent" and not hop.met:
         return "silent (inferred)" + ", at a distance not measured" * (not hop.placed)
     return hop.evidence
@@ -99,18 +64,20 @@ def route(answer: answers.Route) -> Iterator[str]:
 
 
 def ending(answer: answers.DetailedRoute) -> str:
-    words = _ENDINGS[answer.ending]
+    said = words.ENDINGS[answer.ending]
     if answer.code is not None:
-        words += f" (code {answer.code}, {_UNREACHABLE.get(answer.code, 'of no known meaning')})"
+        said += (
+            f" (code {answer.code}, {words.UNREACHABLE.get(answer.code, 'of no known meaning')})"
+        )
     if answer.borrowed:
-        words += ", as seen from another vantage"
-    return words
+        said += words.BORROWED
+    return said
 
 
 def basis(word: str | None, candidates: Sequence[str] = ()) -> Iterator[str]:
     if word:
         either = f": {' or '.join(candidates)}" if candidates else ""
-        yield f"basis: {word} ({_BASES[word]}){either}"
+        yield f"basis: {word} ({words.BASES[word]}){either}"
 
 
 def detailed_route(answer: answers.DetailedRoute, explain: bool) -> Iterator[str]:
@@ -267,7 +234,9 @@ def neighbourhood(answer: answers.Neighbourhood) -> Iterator[str]:
 
 def unfinished(answer: answers.Unfinished) -> Iterator[str]:
     yield counted(sum(answer.reasons.values()), "unfinished target")
-    yield from table((f"{n:,}", reason, _ENDINGS[reason]) for reason, n in answer.reasons.items())
+    yield from table(
+        (f"{n:,}", reason, words.ENDINGS[reason]) for reason, n in answer.reasons.items()
+    )
     yield from [""] if answer.targets else []
     yield from table(
         (

@@ -26,6 +26,12 @@ export const about = (manifest) => async (question, query, signal) => {
 /** `fetch` throws this when no connection can be made. */
 export const isRefusal = (error) => error instanceof TypeError;
 
+const failed = new Map(); // by panel, how to ask its question again
+
+export function retryFailed() {
+  for (const [panel, retry] of [...failed]) panel.element.isConnected ? retry() : failed.delete(panel);
+}
+
 /** A part of the page that shows the answer to the last question put to it, and nothing else. */
 export class Panel {
   #question = null;
@@ -55,6 +61,7 @@ export class Panel {
     const [{ value, reason }] = await Promise.allSettled([ask(signal)]);
     if (signal.aborted) return;
     if (reason) this.#question = null;
+    if (reason && !reason.isMistake) failed.set(this, () => this.show(question, ask));
     put(this.element, reason ? complaint(reason) : this.render(question, value));
     this.element.removeAttribute("aria-busy");
     return value;
@@ -62,6 +69,7 @@ export class Panel {
 
   /** Also gives up its question: a browser has few connections, and polls need one. */
   clear() {
+    failed.delete(this);
     this.#asking.abort();
     this.#asking = new AbortController();
     this.#question = null;

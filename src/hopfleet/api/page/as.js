@@ -1,6 +1,7 @@
 // An AS: its neighbours, and the links to and from each.
 
 import { about } from "./api.js";
+import { drawUnknown } from "./crossing.js";
 import { html, note, stat } from "./dom.js";
 import { count, percent, plural } from "./format.js";
 import { paged } from "./lists.js";
@@ -26,6 +27,7 @@ export function drawAs({ manifest }, answer) {
       stat(count(answer.prefixes), "targets of its own"),
       stat(count(answer.neighbour_count), "neighbours"),
     ),
+    drawUnknown(answer),
     paged("as.neighbours", { headings: ["Neighbour", "Links", ">paths"], load, fixed: true }),
     !answer.exact && note("Paths are estimated from a sample."),
   ];

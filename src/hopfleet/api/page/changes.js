@@ -5,7 +5,7 @@ import { html, note } from "./dom.js";
 import { count, milliseconds, plural } from "./format.js";
 import { tabs } from "./lists.js";
 import { interfaceLink, pathLink } from "./place.js";
-import { coded } from "./words.js";
+import { CAUSES, coded, KINDS, PARTIAL } from "./words.js";
 
 const wire = ({ near, far, gap }) => html("div", {}, interfaceLink(near), " > ", "* > ".repeat(gap), interfaceLink(far));
 
@@ -42,7 +42,7 @@ const LISTS = [
     headings: ["What", "Links", ">paths moved"],
     pick: (diff) => [diff.cause_count, diff.causes],
     row: ({ kind, links, alternatives, moved }) => [
-      html("span", { class: `chip ${kind.endsWith("down") ? "bad" : "good"}` }, kind.replace("_", "\u00a0")),
+      html("span", { class: `chip ${kind.endsWith("down") ? "warn" : "good"}` }, CAUSES[kind]),
       [links.map(wire), alternatives.length > 0 && note("or else, on just the same paths:"), alternatives.map(wire)],
       count(moved.pairs),
     ],
@@ -59,7 +59,7 @@ const LISTS = [
   },
   {
     label: "paths changed",
-    meaning: "Path: no old way is left. Branch: one of several went or came. Latency: its round trip differs.",
+    meaning: Object.entries(KINDS).map((each) => each.join(": ")).join("; "),
     headings: ["Vantage", "Prefix", "Changes"],
     pick: (diff) => [diff.changed.pairs, diff.changed_pairs],
     row: ({ vantage, prefix, changes, ...times }) => [
@@ -85,7 +85,7 @@ const LISTS = [
       interfaceLink(after),
     ],
   },
-  links("links gone", "gone", "The links of the causes that are down."),
+  links("links gone", "gone", "The links of the causes: they are down, or routed round."),
   links("lost their traffic", "bypassed", "Links that probably still work, but that no path takes now."),
   links("links appeared", "appeared", "Links that were not in use before."),
   reroutes(
@@ -124,6 +124,7 @@ export function drawChanges({ manifest, only }, diff) {
       ". Targets: ",
       `${count(diff.targets_added)} added, ${count(diff.targets_removed)} removed, `,
       `${count(diff.newly_traced)} newly traced, ${count(diff.newly_unfinished)} newly unfinished.`,
+      diff.partial.map((version) => ` Changes may be missing from map ${version}, ${PARTIAL}.`),
       diff.vantages_added.length > 0 && ` Vantages added: ${diff.vantages_added.join(", ")}.`,
       diff.vantages_removed.length > 0 && ` Vantages removed: ${diff.vantages_removed.join(", ")}.`,
     ),

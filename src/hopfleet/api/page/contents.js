@@ -20,8 +20,8 @@ export function drawContents({ manifest }, [watched, unfinished, unseen]) {
     target.reason,
     target.last_hop ? routerLink(target.last_hop) : target.candidates.join(" or "),
   ]);
-  const byReason = (page) =>
-    Object.hasOwn(unfinished.reasons, page.match) ? { ...page, match: "", reason: page.match } : page;
+  const byReason = (page, reason = page.match.toLowerCase()) =>
+    Object.hasOwn(unfinished.reasons, reason) ? { ...page, match: "", reason } : page;
   return [
     tabs("contents", [
       {

@@ -1,9 +1,10 @@
 // What a drain would touch: the vantages and prefixes whose paths cross a router or a link.
 
 import { html, note, stat } from "./dom.js";
-import { count, percent } from "./format.js";
+import { count, percent, plural } from "./format.js";
 import { tabs } from "./lists.js";
-import { pathLink, vantageLink } from "./place.js";
+import { pathLink, routerLink, vantageLink } from "./place.js";
+import { PARTIAL } from "./words.js";
 
 const SIDES = [
   ["vantages", "vantage_count", "Vantage", vantageLink],
@@ -12,7 +13,7 @@ const SIDES = [
 
 /** `ask(page, signal)` gives another page of the same answer. */
 export function drawCrossing(traffic, ask) {
-  if (!traffic.pairs) return [note("No trace met it, so the map cannot tell what crosses it.")];
+  if (!traffic.pairs) return [note("No trace met it, so the map cannot tell what crosses it."), drawDoubts(traffic)];
   const round = traffic.way_round;
   const lists = (suffix, part) =>
     SIDES.map(([items, total, heading, link]) => ({
@@ -37,7 +38,24 @@ export function drawCrossing(traffic, ask) {
       stat(count(round.seen.pairs), "have a way round that they took"),
       stat(count(round.inferred.pairs), "have only an inferred other branch"),
     ),
+    drawDoubts(traffic),
     tabs("router.drain", [...lists("", (answer) => answer), ...lists(", no way round", (answer) => answer.sole)]),
     !traffic.exact && note("From a sample: paths are estimated, and there may be more in each list."),
   ];
 }
+
+const drawDoubts = ({ doubts, map, partial }) => [
+  doubts.aliases.length > 0 &&
+    note("Unconfirmed aliases, which count as no way round:", doubts.aliases.map((each) => [" ", routerLink(each)])),
+  doubts.pairs_by_alias > 0 &&
+    note(
+      `The map cannot tell of ${plural(doubts.pairs_by_alias, "more path")} across such aliases, `,
+      `${count(doubts.sole_by_alias)} with no other way.`,
+    ),
+  drawUnknown({ ...doubts, map, partial }),
+];
+
+export const drawUnknown = ({ pairs_unknown: pairs, map, partial }) => [
+  pairs > 0 && note(`The map cannot tell of ${plural(pairs, "path")} with unknown hops.`),
+  partial && note(`From map ${map}, ${PARTIAL}.`),
+];

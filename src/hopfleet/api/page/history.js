@@ -4,7 +4,7 @@ import { proofText, timesText } from "./changes.js";
 import { html, note, table } from "./dom.js";
 import { clock, milliseconds, moment, plural } from "./format.js";
 import { leadsTo, routerLink } from "./place.js";
-import { coded, ENDINGS } from "./words.js";
+import { endingOf } from "./words.js";
 
 const CHANGES = {
   first: ["", "earliest"],
@@ -15,18 +15,19 @@ const CHANGES = {
   absent: ["", "not in this map"],
 };
 
-export const drawHistory = ({ versions }) =>
-  html("ol", { class: "history" }, versions.map(entry));
+export const drawHistory = ({ versions, prefix }) =>
+  html("ol", { class: "history" }, versions.map((each) => entry(each, prefix)));
 
 const chip = ([mood, words]) => html("span", { class: `chip ${mood}` }, words);
 
 const through = (words, addresses) =>
   addresses.length > 0 && note(words, html("span", { class: "address" }, addresses.join(" ")));
 
-function entry(found) {
+function entry(found, prefix) {
   const { version, started, finished, change, changes, proof, route, lost, gained, measurements } = found;
   const chips = [
     (change !== "same" || !changes.length) && CHANGES[change],
+    change === "rerouted" && changes.includes("unconfirmed") && ["warn", "more may differ"],
     changes.includes("ending") && ["bad", "another ending"],
     changes.includes("latency") && ["warn", timesText(found)],
   ];
@@ -42,10 +43,11 @@ function entry(found) {
       "h3",
       {},
       html("a", leadsTo({ map: version }), `Map ${version}`),
-      html("small", {}, `${moment(started)} to ${clock(finished)}`),
+      html("small", {}, `${moment(started)} to ${clock(finished)}`, found.partial && ", partial"),
       chips.filter(Boolean).map(chip),
     ),
-    route && note("Ending: ", coded(ENDINGS[route.ending], route.code), "."),
+    route && route.prefix !== prefix && note(`By the target ${route.prefix}.`),
+    route && note("Ending: ", endingOf(route), "."),
     through("No longer through ", lost),
     through("Now through ", gained),
     proof && note(proofText(proof)),

@@ -1,4 +1,4 @@
-import { about, get, isRefusal, isSame, Panel } from "./api.js";
+import { about, get, isRefusal, isSame, Panel, retryFailed } from "./api.js";
 import { drawAs } from "./as.js";
 import { drawChanges } from "./changes.js";
 import { drawContents } from "./contents.js";
@@ -111,8 +111,12 @@ function showOverview(manifest) {
 async function showAs(manifest) {
   const { as = "" } = place();
   preset("as-form", { as });
-  const query = { asn: as.replace(/^AS/i, ""), limit: PAGE };
-  return as ? system.show({ manifest, as }, (signal) => about(manifest)("as", query, signal)) : system.clear();
+  const asn = as.replace(/^AS\s*/i, "");
+  async function ask(signal) {
+    if (!/^\d+$/.test(asn) || asn >= 2 ** 32) throw new Error(`${as} is not a plain 32-bit AS number.`);
+    return about(manifest)("as", { asn: Number(asn), limit: PAGE }, signal);
+  }
+  return as ? system.show({ manifest, as }, ask) : system.clear();
 }
 
 function showChanges(manifest) {
@@ -213,6 +217,7 @@ async function showEvents(signal) {
 function warn(error) {
   put(byId("trouble"), error && drawTrouble(error, heard, hasFleet)).hidden = !error;
   byId("fleet").classList.toggle("stale", Boolean(error));
+  if (error) put(byId("monitoring"));
   if (isRefusal(error)) byId("fleet").hidden = byId("no-map").hidden = true;
 }
 
@@ -222,7 +227,10 @@ async function poll() {
     const outcomes = await Promise.allSettled([followMaps(signal), followFleet(signal), showEvents(signal)]);
     const failure = outcomes.find((outcome) => outcome.reason);
     if (!failure) heard = Date.now() / 1000;
-    if (!failure && !byId("trouble").hidden) showMapOrRetry(); // for the panels that failed meanwhile
+    if (!failure && !byId("trouble").hidden) {
+      retryFailed();
+      showMapOrRetry();
+    }
     warn(failure?.reason);
   }
   setTimeout(poll, POLL_MS);
@@ -261,6 +269,7 @@ addEventListener("popstate", ({ state }) => {
   if (place().map && Number(place().map) !== latest) remember({}, false);
   for (const panel of panels) panel.clear();
   for (const form of document.forms) form.reset();
+  put(byId("event-list"), drawEvents());
   showMapOrRetry(untilUserScrolls(() => scrollTo(0, state?.scrollY ?? scrollY)));
 });
 poll();

@@ -4,6 +4,7 @@ import { html, note, put, table } from "./dom.js";
 import { count, exact, milliseconds, percent, plural } from "./format.js";
 import { drawGraph } from "./graph.js";
 import { go, leadsTo, place, remember } from "./place.js";
+import { CAUSES } from "./words.js";
 
 const SLOW_MS = 25; // one way: about an ocean
 const MOST_CAUSES = 8; // of changes, that are marked: those that moved the most paths
@@ -60,7 +61,7 @@ function drawView({ heading, nameOf, placeOf }, { nodes, edges, exact: isExact }
       links.map(({ near, far }) => ({
         ids: [near, far].map(nameOf).filter(Boolean),
         kind: kind.endsWith("down") ? "down" : "up",
-        text: `${kind.replace("_", " ")} since map ${old}: it moved ${percent(moved.share)} of the paths`,
+        text: `since map ${old}, a ${CAUSES[kind]}: it moved ${percent(moved.share)} of the paths`,
       })),
     );
   Promise.all([graph, changes]).then(([mark, diff]) => diff && canvas.isConnected && mark(marks(diff)));
@@ -69,7 +70,7 @@ function drawView({ heading, nameOf, placeOf }, { nodes, edges, exact: isExact }
     html("span", { title: exact(pairs) }, count(pairs)),
     percent(pairs / total),
   ];
-  const keys = { slow: `${SLOW_MS} ms or more one way`, down: "went out of use", up: "came into use" };
+  const keys = { slow: `${SLOW_MS} ms or more one way`, down: `has a ${CAUSES.link_down}`, up: `has a ${CAUSES.link_up}` };
   const legend = Object.entries(keys).map(([kind, text]) => html("span", {}, html("i", { class: `dash ${kind}` }), text));
   return [
     html("div", {}, canvas, html("div", { class: "legend" }, legend), caption),

@@ -6,7 +6,7 @@ import { bar, elastic, html, note, svg } from "./dom.js";
 import { milliseconds, plural } from "./format.js";
 import { drawHistory } from "./history.js";
 import { asLink, pathLink, routerLink, toRouter } from "./place.js";
-import { BASES, coded, ENDINGS, SCOPES } from "./words.js";
+import { BASES, endingOf, SCOPES } from "./words.js";
 
 // Across a row, in percent.
 const SPINE = 10;
@@ -37,7 +37,6 @@ function drawRoute(route) {
   const slowest = Math.max(...route.hops.map((hop) => hop.rtt_ms ?? 0));
   const stopsShort = route.borrowed && route.hops.at(-1)?.evidence === "unknown";
   const mood = route.status === "traced" && !stopsShort ? "" : "warn";
-  const whose = route.borrowed && ", as seen from another vantage";
   return [
     html(
       "ol",
@@ -48,7 +47,7 @@ function drawRoute(route) {
         "finish",
         html("b", { class: "address" }, route.prefix),
         route.asn && html("small", {}, `AS${route.asn}`),
-        html("span", { class: `chip ${mood}` }, `${route.status}: `, coded(ENDINGS[route.ending], route.code), whose),
+        html("span", { class: `chip ${mood}` }, `${route.status}: `, endingOf(route)),
         route.basis && html("small", {}, `basis: ${route.basis} (${BASES[route.basis]})`),
       ),
     ),

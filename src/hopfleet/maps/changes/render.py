@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from datetime import UTC, datetime
 
-from hopfleet.maps import answers
+from hopfleet.maps import answers, words
 from hopfleet.maps.render import (
     counted,
     ending,
@@ -26,19 +26,6 @@ _CHANGES = {
     "unknown": "a part of the path is unknown",
     "absent": "the map lacks this vantage or prefix",
 }
-_KINDS = {
-    "path": "no old way is left",
-    "branch": "a branch went or came",
-    "ending": "it ends otherwise",
-    "latency": "its round trip differs",
-    "unconfirmed": "the maps cannot tell",
-}
-_CAUSES = {
-    "link_down": "link down, or routed round",
-    "link_up": "link up, or newly preferred",
-    "router_down": "router down, or routed round",
-    "router_up": "router up, or newly preferred",
-}
 
 
 def diff(answer: answers.Diff) -> Iterator[str]:
@@ -51,14 +38,14 @@ def diff(answer: answers.Diff) -> Iterator[str]:
     if answer.pairs_unknown:
         yield f"cannot tell all of {counted(answer.pairs_unknown, 'path')} with unknown hops"
     for cause in answer.causes:
-        yield f"{_CAUSES[cause.kind]}: it moved {_users(cause.moved)}"
+        yield f"{words.CAUSES[cause.kind]}: it moved {_users(cause.moved)}"
         yield from link_lines(cause.links)
         yield from ["  or else, on just the same paths:"] * bool(cause.alternatives)
         yield from (f"  {line}" for line in link_lines(cause.alternatives))
     yield from more(answer.cause_count, answer.causes)
     if kinds := {kind: count for kind, count in answer.pairs_by_change.items() if count}:
         yield "paths by kind of change"
-        yield from table((f"{count:,}", kind, _KINDS[kind]) for kind, count in kinds.items())
+        yield from table((f"{count:,}", kind, words.KINDS[kind]) for kind, count in kinds.items())
     yield from _prefixes(answer)
     for what, names in ("added", answer.vantages_added), ("removed", answer.vantages_removed):
         yield from [f"{counted(len(names), 'vantage')} {what}: {', '.join(names)}"] * bool(names)
