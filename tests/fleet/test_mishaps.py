@@ -12,7 +12,7 @@ import pytest
 from hopfleet.coordinator.config import read_config
 from hopfleet.coordinator.processes import MAX_FAILURES
 from hopfleet.core import addresses
-from hopfleet.net import Client, TlsNetwork, agent_file
+from hopfleet.net import Client, TlsNetwork, agent_file, free_addresses
 from hopfleet.relay.calls import LINE
 from tests.fleet.test_map import MAP, SLOW
 from tests.fleet.test_ways_out import short_round
@@ -87,10 +87,11 @@ def test_a_map_that_stays_heeds_a_new_blocklist_after_an_interrupted_build(site)
     first.wait()
     trigger.unlink()
     (site.directory / "blocked.txt").write_text("::/0")
-    site.start(*MAP, "--replicas=1", "--stay", "--blocklist=blocked.txt")
+    (api,) = free_addresses(1)
+    site.start(*MAP, "--replicas=1", "--stay", "--blocklist=blocked.txt", f"--api={api}")
     site.eventually((site.directory / "out" / "manifest.json").exists)
-    target = addresses.text(site.network.target(0))
-    assert "blocklist" in site.run("trace", "v000", target, "--state=state", status=2)
+    trace = "trace", "--vantage=v000", addresses.text(site.network.target(0)), "--state=state"
+    assert "blocklist" in site.run(*trace, status=2)
 
 
 def test_the_schedule_starts_no_round_after_a_pause(site):

@@ -45,3 +45,10 @@ def test_an_older_map_never_replaces_a_newer(maps, tmp_path):
     with pytest.raises(InputError, match="another map 2"):
         deliver(maps[0], out)
     assert contents(out) == contents(maps[1])
+
+
+def test_a_map_does_not_inherit_the_mark_of_a_pruned_one(maps, tmp_path):
+    deliver(maps[0], out := tmp_path / "out")
+    (out / "hops.pruned").touch()
+    deliver(maps[1], out)
+    assert contents(out) == contents(maps[1])

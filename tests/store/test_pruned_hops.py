@@ -67,6 +67,15 @@ async def test_a_reader_keeps_the_hops_until_it_is_done(cluster, tmp_path, monke
     assert with_hops(cluster, 0) == {3}
 
 
+async def test_but_not_by_coming_back_again_and_again(cluster, tmp_path):
+    await (store := await three_maps(cluster, tmp_path)).prune_hops(3)
+    for _ in range(8):
+        async with store.open_map(1):
+            pass
+        await asyncio.sleep(30)
+    assert with_hops(cluster, 0) == {3}
+
+
 @pytest.mark.parametrize("mishap", ["wiped", "damaged", "damaged everywhere"])
 async def test_a_pruned_map_is_copied_and_mended_like_any(cluster, tmp_path, monkeypatch, mishap):
     await (await three_maps(cluster, tmp_path)).prune_hops(3)

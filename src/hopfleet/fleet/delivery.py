@@ -10,6 +10,7 @@ import msgspec
 
 from hopfleet.core import durable
 from hopfleet.core.errors import InputError
+from hopfleet.core.pruning import PRUNED
 from hopfleet.maps.checksums import CHECKSUMS, MapFiles
 from hopfleet.maps.contents import PATTERNS, matching
 from hopfleet.maps.manifest import MANIFEST, Manifest, read_manifest
@@ -18,7 +19,7 @@ from hopfleet.store.shelf import FILES_AT_ONCE
 _STAGING = ".hopfleet-staging"
 _JOURNAL = ".hopfleet-journal"
 _TABLES = "destinations", "interfaces", "links", "doubtful_links", "limits", "hops"
-_ENTRIES = CHECKSUMS, "index", *(f"{table}.parquet" for table in _TABLES)
+_ENTRIES = CHECKSUMS, PRUNED, "index", *(f"{table}.parquet" for table in _TABLES)
 
 
 class Held(msgspec.Struct):
@@ -45,7 +46,7 @@ def held_map(out: Path) -> Held | None:
         names = matching(out, *_ENTRIES, *PATTERNS)
     names = names or matching(out, *PATTERNS)
     own = {name for name in names if (out / name).resolve().is_relative_to(out.resolve())}
-    return Held(manifest, own | {MANIFEST, CHECKSUMS})
+    return Held(manifest, own | {MANIFEST, CHECKSUMS, PRUNED})
 
 
 def deliver(source: Path, out: Path) -> None:

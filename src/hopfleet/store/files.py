@@ -69,13 +69,13 @@ def remove(folder: Path, scratch: Path) -> None:
 
 
 @contextmanager
-def held_if_idle(path: Path) -> Iterator[bool]:
+def held_if_idle(path: Path, *, is_overdue: bool = False) -> Iterator[bool]:
     """Whether it is there and out of use. If so, nobody pins it during the block."""
     with ExitStack() as held:
         is_held = False
         with suppress(FileNotFoundError, BlockingIOError):
             descriptor = held.enter_context(opened(path))
-            if abs(time.time() - os.fstat(descriptor).st_mtime) >= IDLE_S:
+            if is_overdue or abs(time.time() - os.fstat(descriptor).st_mtime) >= IDLE_S:
                 fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
                 is_held = True
         yield is_held

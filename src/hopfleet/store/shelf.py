@@ -3,6 +3,7 @@
 import hashlib
 import os
 import shutil
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -23,6 +24,7 @@ _INDEX = "index.json"
 _CONTENT = "content"
 
 FILES_AT_ONCE = 8  # hashed or synced
+SWEEPS = 36  # after which hop results go between any two reads, or a dashboard would keep them
 
 T = TypeVar("T")
 
@@ -39,6 +41,7 @@ class Shelf:
             folder.mkdir(exist_ok=True)
         # The files' states when a bundle last passed, which spares reading a map for each reader.
         self._verified: dict[Bundle, list[tuple[int, int, int]]] = {}
+        self._put_off: Counter[Bundle] = Counter()
 
     def folder(self, bundle: Bundle) -> Path:
         return self._bundles / bundle.name
@@ -176,8 +179,13 @@ class Shelf:
 
     def _prune_hops(self, bundle: Bundle) -> None:
         if parts := list((self.content(bundle) / HOPS).glob("*")):
-            with files.unless_unwritable(), files.held_if_idle(self.folder(bundle)) as is_idle:
+            self._put_off[bundle] += 1
+            idle = files.held_if_idle(
+                self.folder(bundle), is_overdue=self._put_off[bundle] > SWEEPS
+            )
+            with files.unless_unwritable(), idle as is_idle:
                 if is_idle:
+                    del self._put_off[bundle]
                     (self.content(bundle) / PRUNED).touch()
                     durable.sync(self.content(bundle))
                     for part in parts:
