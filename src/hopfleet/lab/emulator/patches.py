@@ -8,7 +8,7 @@ import numpy as np
 from hopfleet.core.errors import InputError
 from hopfleet.lab.emulator.changes import Change, Kind
 from hopfleet.lab.emulator.network import Network
-from hopfleet.lab.emulator.routing import choose_exits
+from hopfleet.lab.emulator.routing import choose_exits, domain_distances
 from hopfleet.lab.emulator.tables import ANNOUNCEMENT, FAR, NO_GOAL, Relation, Table, Tier
 
 POLLED_VANTAGES = 32  # that show which provider a class uses least
@@ -44,12 +44,16 @@ class Patched:
         network, subject = self.network, change.subject
         if change.is_of_link:
             rows = network.link_rows(subject, change.kind is Kind.LINK_UP, self._original)
-            return [Rows(*each) for each in rows]
+            # A single domain withdraws an origin from these very distances.
+            gone = self._withdrawn if len(network.domains) == 1 else ()
+            stay = [self._withdrawal(network.classes_of_origin(each)) for each in gone]
+            return [Rows(*each) for each in rows] + stay
         classes = network.classes_of_origin(subject)
         if (is_withdrawn := classes[0] in self._withdrawn) != (change.kind is Kind.REACHABLE):
             raise InputError(f"the origin of class {subject} is {'un' * is_withdrawn}reachable")
         if change.kind is Kind.REACHABLE:
-            return self._withdrawn.pop(classes[0])
+            patch = self._withdrawn.pop(classes[0])
+            return [self._rejoined(patch[0].index)] if len(network.domains) == 1 else patch
         if change.kind is Kind.REROUTED:
             return [Rows("exits", np.s_[:, [subject]], self._rerouted(subject))]
         patch = [self._withdrawal(classes)]
@@ -58,6 +62,12 @@ class Patched:
 
     def _present(self, patch: Patch) -> Patch:
         return [Rows(t, index, getattr(self.network, t)[index].copy()) for t, index, _ in patch]
+
+    def _rejoined(self, index: Any) -> Rows:
+        """Those distances, by the links that are up now."""
+        network = self.network
+        now = domain_distances(network.domains[0], network.routers, network.edges).ravel()[index]
+        return Rows("distances", index, np.where(self._original.distances[index] == FAR, FAR, now))
 
     def _withdrawal(self, classes: list[int]) -> Rows:
         network = self.network
