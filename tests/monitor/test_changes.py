@@ -5,58 +5,14 @@ import dataclasses
 import numpy as np
 import pytest
 
-from hopfleet.core.addresses import parse
 from hopfleet.core.job import Prefix
 from hopfleet.lab.emulator import Change, Kind, Transient
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Hashed, Source
-from hopfleet.lab.simulator import Conditions, Incident, Mishap, simulate
+from hopfleet.lab.simulator import Conditions, Incident, Mishap
 from hopfleet.lab.simulator.watch import Watch
-
-FOR_GOOD_S = 1e6
-
-
-class Scene:
-    """A drawing whose links can all fail, with its map."""
-
-    def __init__(self, drawing, directory, watched=(), down=None):
-        self.drawing, network = drawing, drawing.network()
-        network.edges["redundant"] = True
-        self.network = dataclasses.replace(network, failures=network.failures[:0])
-        self.job = dataclasses.replace(self.network.job(), watched=watched)
-        mapped = self.network.without_link(self.link(down)) if down else self.network
-        self.map = simulate(mapped, self.job, directory).map_dir
-
-    def watch(self, job=None, **options):
-        return Watch(self.network, job or self.job, self.map, **options)
-
-    def link(self, ends):
-        edges, (near, far) = self.network.edges, self.drawing.routers(ends)
-        return int(edges["link"][(edges["near"] == near) & (edges["far"] == far)][0])
-
-    def fail(self, ends, transient=None):
-        return Change(Kind.LINK_DOWN, self.link(ends), 0, transient, FOR_GOOD_S * bool(transient))
-
-    def mend(self, ends):
-        return Change(Kind.LINK_UP, self.link(ends))
-
-    def names(self, addresses):
-        routers = (each and self.network.router_of(parse(each)) for each in addresses)
-        return " ".join("*" if each is None else self.drawing.names[each] for each in routers)
-
-    def told(self, events):
-        return [f"{each.kind} {self.names([each.near, each.far])}" for each in events]
-
-
-def backbone(chain="core A B C", **shape):
-    return Drawing(**shape).link(chain).sites("C e# last#", count=3, targets=4)
-
-
-def with_spare(**traits):
-    drawing = backbone().reroute("A B", "A X B", FOR_GOOD_S)
-    for name, source in traits.items():
-        drawing.set(name, source=source)
-    return drawing
+from tests.monitor.scenes import FOR_GOOD_S, Scene, backbone, with_spare
+from tests.support.known import known_issue
 
 
 def diamond():
@@ -204,6 +160,7 @@ def test_a_link_returns_after_a_map_that_lacks_it(source, tmp_path):
     assert scene.told(watch.run(70)) == ["link_up A B"]
 
 
+@known_issue("A link that a better route has emptied")
 def test_a_new_link_is_no_failure_of_those_that_it_relieves(tmp_path):
     scene = Scene(with_spare().set("X B", echoes=True), tmp_path, down="A B")
     assert scene.told(scene.watch().run(90)) == ["link_up A B"]

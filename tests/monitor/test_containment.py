@@ -1,16 +1,20 @@
-"""A monitor that fails."""
+"""A monitor that fails, and the maps that one is given."""
 
 import asyncio
 from unittest.mock import AsyncMock
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 
 from hopfleet.coordinator import monitoring
+from hopfleet.coordinator.catalogue import Catalogue
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.simulator import simulate
 from hopfleet.lab.simulator.watch import Watch
 from hopfleet.monitor.monitor import Chart
 from hopfleet.monitor.sentinels import Sentinels
+from tests.coordinator.test_recovery import manifest
 
 
 @pytest.fixture(scope="module")
@@ -66,3 +70,33 @@ def test_another_takes_its_place(run, part, monkeypatch, caplog):
 
     asyncio.run(asyncio.wait_for(probe(), 60))
     assert caplog.text.count("the monitor has failed") == 1
+
+
+def test_the_map_before_a_fresh_one_is_concluded_first(run, monkeypatch, caplog, tmp_path):
+    later = simulate(run.network, run.job, tmp_path, run.map_dir).map_dir
+    watch, sink = Watch(run.network, run.job, later), AsyncMock()
+    watch.monitor.stop()
+    prober, sink.history.return_value = watch.fleet.shards[0].holder.shard.prober, []
+    before = AsyncMock(side_effect=lambda version, _: run.map_dir if version == 2 else None)
+    monkeypatch.setattr(monitoring, "REPORT_S", 0)
+    caplog.set_level("INFO")
+
+    async def probe():
+        task = asyncio.create_task(monitoring.monitor(prober, run.job, later, sink, False, before))
+        while "monitoring map 2" not in caplog.text:
+            assert not task.done()
+            watch.world.run_until(watch.world.now + 0.1)
+            await asyncio.sleep(0.001)
+
+    asyncio.run(asyncio.wait_for(probe(), 60))
+    assert "monitoring map 1" in caplog.text
+
+
+def test_a_cancelled_rounds_map_is_passed_over():
+    async def map_file(version, _):
+        return msgspec.json.encode(replace(manifest(version), cancelled=version > 2))
+
+    catalogue = Catalogue(
+        AsyncMock(versions=AsyncMock(return_value=[1, 2, 3, 4]), map_file=map_file)
+    )
+    assert asyncio.run(catalogue.baseline_before(4)) == 2

@@ -43,6 +43,16 @@ def test_a_hub_gets_a_few_sentinels_a_second(hub, has_round, least, most, monkey
     assert least < requests(watch, drawing, "hub") / 60 <= most
 
 
+def test_a_pause_leaves_no_backlog(hub):
+    drawing, run = hub
+    watch = Watch(run.network, run.job, run.map_dir)
+    for watch.is_paused, seconds in (False, 10), (True, 60):
+        watch.run(seconds)
+    watch.is_paused, before = False, requests(watch, drawing, "hub")
+    watch.run(3)
+    assert 12 < requests(watch, drawing, "hub") - before <= 3 * 12
+
+
 def test_a_small_budget_gets_fewer(hub):
     drawing, run = hub
     job = dataclasses.replace(run.job, inventory=(), settings=Settings(budget=Budget(10, 5)))
@@ -65,7 +75,8 @@ def test_a_map_of_another_protocol_gives_no_sentinels(hub):
     _, run = hub
     job = dataclasses.replace(run.job, settings=replace(run.job.settings, protocol="icmp"))
     watch = Watch(run.network, job, run.map_dir)
-    assert not watch.run(20)
+    assert not watch.run(70)
+    assert not watch.monitor.is_watching
     assert not watch.routers.counters().probes
 
 

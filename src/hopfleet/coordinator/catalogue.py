@@ -1,6 +1,7 @@
 """The maps in the result store: their manifests, and which of them to keep."""
 
 from collections.abc import Mapping
+from contextlib import suppress
 from enum import IntEnum
 
 import msgspec
@@ -38,6 +39,14 @@ class Catalogue:
             return latest.version if latest else 0
         earlier = await self._store.versions(latest.version)
         return await self._newest(earlier, Worth.GOOD) or latest.version
+
+    async def baseline_before(self, version: int) -> int:
+        """The last earlier map of a whole round, or 0."""
+        for each in reversed(await self._store.versions(version)):
+            with suppress(NotKept, msgspec.DecodeError):
+                if each < version and (await self.manifest(each)).is_baseline:
+                    return each
+        return 0
 
     async def prune(self, round: int, keep_maps: int, keep_hops: int | None = None) -> None:
         """Let go of the batches before that round's, and of the maps not `worth_keeping`. Maps

@@ -30,6 +30,7 @@ from hopfleet.core.findings import Findings
 from hopfleet.core.job import Job
 from hopfleet.core.probes import Ask, Grant, Result
 from hopfleet.core.reports import RouterLoad
+from hopfleet.maps.manifest import read_manifest
 from hopfleet.net import (
     Peer,
     Refused,
@@ -300,8 +301,10 @@ class _ShardRole(_Role):
             self._sink = FleetSink(self.config, self.replica, office)
         if previous and self._sink:
             job = await saved_job(self.store, duty.round % STANDBY) if duty.standby else self.job
+            if not (last := read_manifest(previous)).is_baseline:  # it may lack most links
+                previous = await self._map_before(last.version, self.held) or previous
             prober, has_round = self.planner.prober, not duty.standby
-            loops.append(monitor(prober, job, previous, self._sink, has_round))
+            loops.append(monitor(prober, job, previous, self._sink, has_round, self._map_before))
         return [*loops]
 
     async def note_crash(self, error: Exception) -> None:
@@ -310,6 +313,10 @@ class _ShardRole(_Role):
         shard = await self.store.take_over(self.duty.round, index, self.mandate.tenure.epoch)
         saved, job = list(shard.saved.only(crashes.TABLES)), await self._load_job()
         await shard.save(crashes.Crashes(job, index, saved).record(error))
+
+    async def _map_before(self, version: int, held: AsyncExitStack) -> Path | None:
+        earlier = await Catalogue(self.store).baseline_before(version)
+        return await last_map(self.store, earlier, held, is_cached=self.config.worker is not None)
 
     def _is_in_office(self) -> bool:
         return monotonic() < self.mandate.tenure.held_until

@@ -37,6 +37,8 @@ class Witness(msgspec.Struct, frozen=True):
     flow: int
     hop: int
     address: str  # that used to answer it
+    now: str | None = None  # of a reroute: who answers it since
+    ending: str | None = None  # of an outage: how its trace used to end
 
 
 class Event(msgspec.Struct, frozen=True, kw_only=True):

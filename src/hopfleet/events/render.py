@@ -22,7 +22,9 @@ def headline(event: Event) -> str:
         case Kind.REROUTED:
             text = f"{subject} is {'rerouted' if event.state else 'routed as before'}{place}"
         case Kind.UNREACHABLE:
-            text = f"{subject} is unreachable" + f" beyond {event.near}" * bool(event.near)
+            is_vague = event.state.startswith("partly") and not (event.prefix or event.vantage)
+            text = f"{subject} is {'partly ' * is_vague}unreachable"
+            text += f" beyond {event.near}" * bool(event.near)
         case Kind.REACHABLE:
             text = f"{subject} is reachable again"
         case Kind.LATENCY:

@@ -1,7 +1,8 @@
 """The probes that follow up a changed answer."""
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from itertools import cycle, islice
 
 import numpy as np
@@ -9,12 +10,12 @@ import numpy as np
 from hopfleet.core.addresses import Address
 from hopfleet.core.probes import Method, Outcome, Result
 from hopfleet.maps.arrays import NONE
-from hopfleet.monitor.baseline import FlowHop, flow_hops_in
+from hopfleet.monitor.baseline import NO_ROUTE_CODES, End, FlowHop, flow_hops_in
 from hopfleet.monitor.courses import Course
 from hopfleet.monitor.wires import Wires
 from hopfleet.planner.probing import Flow, Prober, Unsent
 from hopfleet.topology import ends
-from hopfleet.topology.trace import LONGEST_PATH, distance
+from hopfleet.topology.trace import LONGEST_PATH, Trace, distance
 
 PATIENT_S = 2.0  # that a repeated silence waits, for a slow router and for its bucket to refill
 REPEAT_S = 0.25
@@ -33,6 +34,16 @@ class Asker:
         self.answers: dict[FlowHop, Address] = {}  # the latest
         self._away_until: dict[int, float] = {}
         self.sightings: dict[Address, FlowHop] = {}  # the same, the other way round
+        self.inquiries = 0
+
+    @contextmanager
+    def inquiry(self) -> Iterator[None]:
+        """From the first sign of a change until its event."""
+        self.inquiries += 1
+        try:
+            yield
+        finally:
+            self.inquiries -= 1
 
     @property
     def senders(self) -> list[int]:
@@ -136,8 +147,8 @@ class Asker:
         hops = {h: a for h, a in trace.routers.items() if not trace.turn or h <= trace.turn[-1]}
         if (refusal := trace.refusal) and refusal.responder:
             hops.setdefault(distance(refusal), refusal.responder)
-        last = flow.results.get(trace.top)
-        ending = bool(trace.arrival), bool(refusal), bool(trace.turn), last.rtt_ms if last else None
+        last = trace.arrival or flow.results.get(trace.top)
+        ending = _end_of(trace), bool(refusal), last.rtt_ms if last else None, results[-1].time
         return Course(self._wires, flow_hop, before, listed, dict(sorted(hops.items())), *ending)
 
     async def traces(self, flow_hops: Iterable[FlowHop]) -> list[Course]:
@@ -151,12 +162,14 @@ class Asker:
 
         return list(filter(None, await self._prober.tasks.gather(map(trace, flow_hops))))
 
-    async def without_outages(self, courses: list[Course]) -> list[Course]:
+    async def without_outages(self, courses: list[Course], are_lost: bool = False) -> list[Course]:
         """Leave out those that fall short because their vantage gets nowhere. A router at which
         two vantages stop is neither's own."""
         stops = {(each.flow_hop.vantage, each.stop) for each in courses if each.stop != NONE}
         shared = {stop for stop, count in Counter(it for _, it in stops).items() if count > 1}
-        doubted = [each for each in courses if each.falls_short and each.stop not in shared]
+        doubted = [
+            each for each in courses if (are_lost or each.falls_short) and each.stop not in shared
+        ]
         hearing = await self._prober.tasks.gather(map(self._hears_beyond, doubted))
         deaf = [each for each, hears in zip(doubted, hearing, strict=True) if not hears]
         return [each for each in courses if each not in deaf]
@@ -194,4 +207,12 @@ class Asker:
                 last = result.responder
             elif result is None or result.responder:
                 return last if result and result.outcome is Outcome.REACHED else None
-        return None
+        return last  # its router may ignore them
+
+
+def _end_of(trace: Trace) -> End:
+    if trace.arrival or trace.turn:
+        return End.REACHED if trace.arrival else End.LOOP
+    it = trace.refusal
+    lacks_route = it and it.outcome is Outcome.UNREACHABLE and it.code in NO_ROUTE_CODES
+    return End.NO_ROUTE if lacks_route else End.DARK

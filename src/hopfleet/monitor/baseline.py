@@ -1,6 +1,7 @@
 """The last map, as far as today's job allows its probes to be sent again. All ids are the map's."""
 
 from collections.abc import Iterable, Sequence
+from enum import IntEnum
 from random import Random
 from typing import NamedTuple, TypeAlias
 
@@ -8,12 +9,12 @@ import numpy as np
 
 from hopfleet.core.addresses import BLOCK_BYTES, Address, parse, text
 from hopfleet.core.events import Witness
-from hopfleet.core.findings import NO_PREFIX, LimitKind
+from hopfleet.core.findings import NO_PREFIX, Ending, LimitKind
 from hopfleet.core.job import Job, Prefix
 from hopfleet.core.prefix_table import keys_of
-from hopfleet.core.probes import Outcome
+from hopfleet.core.probes import Outcome, steady_flow
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, components, inverse, octets, packed, strings
+from hopfleet.maps.arrays import NONE, Array, components, find, inverse, octets, packed, strings
 from hopfleet.maps.inference.listed import listed
 from hopfleet.maps.limits import read_limits
 from hopfleet.maps.paths import infer, replies_of
@@ -24,7 +25,24 @@ FLOW_HOP = np.dtype([("vantage", "i2"), ("prefix", "i4"), ("key", "u4"), ("hop",
 
 LOOP_HOPS = 4  # past the last one, that a probe may go into a loop: some double it at each turn
 
+NO_ROUTE_CODES = 0, 6  # of an Unreachable: there is none, or one that rejects
+
 Hops: TypeAlias = dict[int, Address]  # the routers of one flow, by hop
+
+
+class End(IntEnum):
+    """What comes after a flow's last router."""
+
+    DARK = 0  # or a refusal that is not for want of a route, since those come and go
+    REACHED = 1
+    NO_ROUTE = 2
+    LOOP = 3
+
+
+def ends_by(ending: Array, code: Array) -> Array:
+    lacks_route = (ending == Ending.UNREACHABLE) & np.isin(code, NO_ROUTE_CODES)
+    cases = [ending == Ending.REACHED, lacks_route, ending == Ending.LOOP]
+    return np.select(cases, [End.REACHED, End.NO_ROUTE, End.LOOP], End.DARK).astype(np.int8)
 
 
 class FlowHop(NamedTuple):
@@ -51,6 +69,7 @@ class Baseline:
     def __init__(self, job: Job, last: Map) -> None:
         self.map, self.index, self.job = last, last.index, job
         index, table = last.index, last.index.prefixes
+        self.started, self.finished = last.manifest.started, last.manifest.finished
         vantages, prefixes = last.ids_of(job)
         # Another source or protocol makes other flows, which the map knows nothing of.
         is_same = job.settings.protocol == last.settings.protocol
@@ -66,11 +85,14 @@ class Baseline:
         self.wavers = np.bincount(index.links.far[is_mixed], minlength=len(self.router)) > 0
         self.rate = self._rates()
         self.is_tight = self.rate < job.settings.budget.rate
+        self.end = ends_by(table.ending, table.code)  # by prefix, for the vantage that traced it
+        self._watched_end = ends_by(index.watched_ends.ending, index.watched_ends.code)
+        self._asn = asn = last.announcements.of_targets(np.arange(len(table.key)))
         # By prefix: its routing class, and its AS or else, below 0, what stands for one.
         self.routing_class, loose = (tree := table.tree.copy()), np.flatnonzero(table.tree == NONE)
-        _, firsts, alike = np.unique(table.asn[loose], return_index=True, return_inverse=True)
+        _, firsts, alike = np.unique(asn[loose], return_index=True, return_inverse=True)
         tree[loose] = loose[firsts[alike]]
-        self.origin = np.where(table.asn > 0, table.asn.astype(np.int64), -1 - self._networks())
+        self.origin = np.where(asn > 0, asn.astype(np.int64), -1 - self._networks())
 
     def _networks(self) -> Array:
         """By prefix: the first that its tree, its base or its last hop's block ties it to."""
@@ -78,7 +100,7 @@ class Baseline:
         blocks = strings(octets(addresses.address)[:, :BLOCK_BYTES])
         block = blocks.searchsorted(blocks)
         is_telling = 2 * np.bincount(block, addresses.seen)[block] < addresses.seen.sum()
-        ended = np.flatnonzero((table.last_hop != NONE) & (table.asn == 0))
+        ended = np.flatnonzero((table.last_hop != NONE) & (self._asn == 0))
         owners = np.where(is_telling, block, self.identity)[table.last_hop[ended]]
         ends = np.arange(len(tree))
         ends[ended] = ended[inverse(owners, len(block))[owners]]
@@ -124,11 +146,35 @@ class Baseline:
         """Of those that the map has."""
         return {int(self.identity[id]) for id in map(self.id, addresses) if id != NONE}
 
+    def routers(self, addresses: Iterable[Address | None]) -> set[int]:
+        return {int(self.router[id]) for id in map(self.id, addresses) if id != NONE}
+
     def measured(self, flow_hop: FlowHop) -> Hops:
         """What the round heard from this very flow."""
         replies, rows = self.index.replies, self._replies_of(flow_hop)
         addresses = packed(self.index.addresses.address[replies.address[rows]])
         return dict(zip(replies.hop(rows).tolist(), addresses, strict=True))
+
+    def own_flow(self, vantage: int, prefix: int) -> FlowHop:
+        """The steady one to the target's own address, at the prefix's last hop."""
+        target = self.index.prefixes.address[prefix : prefix + 1].tobytes()
+        key = int.from_bytes(target[14:]) << 16 | steady_flow(target)
+        return FlowHop(vantage, prefix, key, max(self.index.prefixes.hop.item(prefix), 1))
+
+    def measured_end(self, vantage: int, prefix: int) -> End | None:
+        """None unless the round has seen it from this vantage."""
+        index, pair = self.index, ix.pair_key(np.array([prefix]), np.array([vantage]))
+        row, end = find(index.watched_ends.key, pair)[0], End(self.end[prefix])
+        if row != NONE and index.watched_ends.ending[row] != ix.NO_ENDING:
+            return End(self._watched_end[row])
+        has_arrived = end is End.REACHED and find(index.arrivals.key, pair)[0] != NONE
+        return end if has_arrived or index.prefixes.vantage[prefix] == vantage else None
+
+    def furthest(self, flow_hop: FlowHop) -> int:
+        """The last hop from which any flow of its pair had an answer."""
+        replies = self.index.replies
+        rows = replies_of(replies, *_pairs([flow_hop]))[1]
+        return int(replies.hop(rows[replies.outcome(rows) == Outcome.TIME_EXCEEDED]).max(initial=0))
 
     def least_ms(self, flow_hop: FlowHop) -> float:
         """Its quickest round trip in the round."""
@@ -145,7 +191,7 @@ class Baseline:
         return self.map.prefix_texts(np.array([prefix]))[0]
 
     def asn(self, prefix: int) -> int | None:
-        return int(self.index.prefixes.asn[prefix]) or None
+        return int(self._asn[prefix]) or None
 
     def origin_name(self, prefix: int) -> str:
         origin = int(self.origin[prefix])
@@ -156,26 +202,19 @@ class Baseline:
         places, addresses = listed(infer(self.index, *_pairs([flow_hop])))
         return dict(zip(addresses[::-1].tolist(), (places[::-1] + 1).tolist(), strict=True))
 
-    def witnesses(self, answers: dict[FlowHop, Address]) -> tuple[Witness, ...]:
-        def witness(flow_hop: FlowHop) -> Witness:
-            name, flow = self.map.vantages[flow_hop.vantage].name, self.flows.of_key(*flow_hop[:3])
-            return Witness(
-                name, text(flow.target), flow.number, flow_hop.hop, text(answers[flow_hop])
-            )
+    def witness(self, flow_hop: FlowHop, address: Address) -> Witness:
+        name, flow = self.map.vantages[flow_hop.vantage].name, self.flows.of_key(*flow_hop[:3])
+        return Witness(name, text(flow.target), flow.number, flow_hop.hop, text(address))
 
-        return tuple(map(witness, answers))
-
-    def flow_hops_for(self, witnesses: Sequence[Witness]) -> dict[FlowHop, Address]:
-        """Those that can still be sent, with their old answers. They may be of an earlier map."""
+    def flow_hops_for(self, witnesses: Iterable[Witness]) -> dict[FlowHop, Witness]:
+        """Those whose flows can still be sent. They may be of an earlier map."""
         flow_hops = {}
         for each in witnesses:
             target, vantage = parse(each.target), self.map.vantage_ids.get(each.vantage, NONE)
             prefix = int(self.map.longest(keys_of([Prefix(target, 128)]))[0])
-            flow_hop = FlowHop(
-                vantage, prefix, int.from_bytes(target[14:]) << 16 | each.flow, each.hop
-            )
+            flow_hop = FlowHop(vantage, prefix, int.from_bytes(target[14:]) << 16 | each.flow, 1)
             if NONE not in flow_hop and self.allows(np.array([flow_hop], FLOW_HOP))[0]:
-                flow_hops[flow_hop] = parse(each.address)
+                flow_hops[flow_hop.at(each.hop)] = each
         return flow_hops
 
 

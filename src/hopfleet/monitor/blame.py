@@ -45,7 +45,8 @@ class Blame:
                 await self._prober.tasks.gather(map(self._try_directly, contenders))
             cause = locating.likeliest(contenders)
             cause.verdict = cause.verdict or self._prober.tasks.spawn(self._judge(cause))
-            if await cause.verdict:
+            # Two links of one path may fail together.
+            if await cause.verdict and (cause is loss or not failures.absorb(cause)):
                 return failures.absorb(loss)
             rivals.remove(cause)
         return loss in rivals
@@ -78,10 +79,8 @@ class Blame:
     async def _looks_like_a_failure(self, loss: Loss) -> bool:
         """A wire toward one origin also loses its flows when that origin changes its routes."""
         asker, baseline = self._asker, loss.wires.baseline
-        origins = {
-            baseline.origin.item(each.prefix)
-            for each in (loss.flow_hops if loss.is_cut else loss.pairs)
-        }
+        cut_off = {baseline.origin.item(each.prefix) for each in loss.flow_hops}
+        origins = cut_off if loss.is_cut else loss.origins
         is_transit, is_own = len(origins) > 1, baseline.index.addresses.inventory[loss.far] != NONE
         if loss.is_the_end and (is_transit or is_own):
             return True

@@ -11,9 +11,10 @@ from hopfleet.core.addresses import Address, is_identity, text
 from hopfleet.core.events import Event, Kind
 from hopfleet.core.findings import Ending
 from hopfleet.maps.arrays import NONE
-from hopfleet.monitor.baseline import FlowHop, Hops
+from hopfleet.monitor.baseline import End, FlowHop, Hops
 from hopfleet.monitor.impact import Touched
 from hopfleet.monitor.wires import Wires
+from hopfleet.topology.trace import LONGEST_PATH
 
 FAR_SHORT = 4  # hops, by which no whole path is taken to be shorter than the map's
 
@@ -30,10 +31,18 @@ class Course:
     before: Hops  # what the round heard from this flow
     listed: dict[int, int]  # as from `Baseline.listed`
     hops: Hops
-    arrives: bool  # the target answers
+    end: End
     is_refused: bool
-    loops: bool
-    rtt_ms: float | None  # to its last router
+    rtt_ms: float | None  # to its target if that answers, or else to its last router
+    time: float  # of its last probe
+
+    @property
+    def arrives(self) -> bool:
+        return self.end is End.REACHED
+
+    @property
+    def loops(self) -> bool:
+        return self.end is End.LOOP
 
     @property
     def top(self) -> int:
@@ -58,7 +67,7 @@ class Course:
     def falls_short(self) -> bool:
         """Whether it no longer gets to the end. One router's silence may be its rate limit."""
         table, last = self.wires.baseline.index.prefixes, self.ids.get(self.top, NONE)
-        ending, end = table.ending[self.flow_hop.prefix], int(table.last_hop[self.flow_hop.prefix])
+        ending, end = (int(it[self.flow_hop.prefix]) for it in (table.ending, table.last_hop))
         if self.arrives or (end != NONE and self.meets(end)):
             return False
         lacking = max(self.listed.values(), default=0) - self.top
@@ -74,6 +83,35 @@ class Course:
         if self.is_refused:
             return bool(following)
         return any(self.listed.keys() & self.wires.after(each) for each in following)
+
+    @cached_property
+    def is_lost(self) -> bool:
+        """Whether it falls short, or ends worse than it did. The map has an ending only for the
+        target's own address."""
+        baseline, (vantage, prefix, key, _) = self.wires.baseline, self.flow_hop
+        is_own = key >> 16 == baseline.own_flow(vantage, prefix).key >> 16
+        if self.falls_short or self.arrives or not is_own:
+            return self.falls_short
+        if (usual := baseline.measured_end(vantage, prefix)) is End.REACHED:
+            return True
+        return self.end not in (End.DARK, usual, baseline.end[prefix])
+
+    def has_left(self, way: Hops) -> list[int]:
+        """The hops of an earlier way at which another answers, and whose router is met no more."""
+        baseline, met = self.wires.baseline, {*self.hops.values()}
+        left = {h: baseline.id(it) for h, it in way.items() if h in self.hops and it not in met}
+        return [hop for hop, id in left.items() if id == NONE or not baseline.wavers[id]]
+
+    def stretches(self) -> list[tuple[range, list[int]]]:
+        """Each run of strange hops, with the hops of its pair's path that it goes round."""
+        found, start, run = [], 0, list[int]()
+        for hop in self.named:
+            if hop in self.strange:
+                run.append(hop)
+            else:
+                found.append((range(start, (start := self.listed[self.ids[hop]]) + 1), run))
+                run = []
+        return [each for each in (*found, (range(start, LONGEST_PATH), run)) if each[1]]
 
     @cached_property
     def strange(self) -> Hops:
@@ -92,16 +130,6 @@ class Course:
         return [
             hop for hop, address in self.hops.items() if self.before.get(hop, address) != address
         ]
-
-    @property
-    def lost_answer(self) -> tuple[FlowHop, Address] | None:
-        """The round's furthest, if it no longer gets so far."""
-        hop = max(self.before, default=0)
-        return (
-            (self.flow_hop.at(hop), self.before[hop])
-            if hop > max(self.top - self.loops, 0)
-            else None
-        )
 
     def crossings(self, wire: int) -> list[FlowHop]:
         """Where it crosses that wire."""
@@ -122,16 +150,15 @@ class Course:
             if self.ids[near] == NONE or self.ids[far] not in self.wires.after(self.ids[near])
         ]
 
-    def hops_gained(self, address: int) -> int | None:
-        """By how many it is longer where it rejoins its path, past the asked hop's answer."""
-        at = self.listed.get(address, self.flow_hop.hop)
-        later = (h - self.listed[id] for h, id in self.ids.items() if self.listed.get(id, 0) >= at)
-        return next((each + at - self.flow_hop.hop for each in later), None)
-
     def meets(self, address: int) -> list[int]:
         """The hops at which what may be that address's router answers."""
         identity = self.wires.baseline.identity
         return [h for h, id in self.ids.items() if id != NONE and identity[id] == identity[address]]
+
+    def passes(self, address: int) -> list[int]:
+        """The hops at which that address's router surely answers."""
+        router = self.wires.baseline.router
+        return [h for h, id in self.ids.items() if id != NONE and router[id] == router[address]]
 
     def example(self) -> events.Example:
         baseline, flow_hop = self.wires.baseline, self.flow_hop

@@ -1,18 +1,18 @@
-"""Links that are down: their events, what they explain, and the damping of flaps."""
+"""Links that are or have been down: their events, what they explain, and the damping of flaps."""
 
-from collections.abc import Callable, Collection
-from dataclasses import dataclass, field
-from itertools import chain, groupby
+from collections.abc import Callable, Sequence
+from itertools import groupby
 from operator import attrgetter
 
 from msgspec.structs import replace
 
-from hopfleet.core.addresses import Address, parse, share_a_link, text
+from hopfleet.core.addresses import parse, text
 from hopfleet.core.events import Event, Kind
 from hopfleet.maps.arrays import NONE
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import FlowHop
 from hopfleet.monitor.courses import Course, Times
+from hopfleet.monitor.effects import Failure
 from hopfleet.monitor.impact import Impact
 from hopfleet.monitor.locating import CONVERGENCE_S, Loss
 from hopfleet.monitor.returns import Answers, Vigil
@@ -22,20 +22,6 @@ from hopfleet.planner.probing import Prober
 # A link flaps if it fails so soon after its return. It must then stay up for a while, and longer
 # after a further flap, before it counts as back.
 FLAP_S, HOLDS_S = 600.0, (0.0, 45.0, 90.0)
-
-
-@dataclass(eq=False)
-class Failure:
-    event: Event
-    wires: set[int]  # of both directions
-    settled_at: float
-    flaps: int = 0
-    named: list[Loss] = field(default_factory=list)  # the losses of those
-    losses: list[Loss] = field(default_factory=list)  # and all that it explains
-
-    @property
-    def is_cut(self) -> bool:
-        return any(each.is_cut for each in self.named)
 
 
 class Failures:
@@ -52,130 +38,126 @@ class Failures:
     ) -> None:
         self._prober, self._asker, self._wires, self._impact = prober, asker, wires, impact
         self._emit, self._ended = emit, ended
-        self._open: dict[str, Failure] = {}
-        self._new: set[Address] = set()  # the far ends of links that are known since the map
-        self._returned: list[tuple[float, Failure]] = []
+        self._known: dict[str, Failure] = {}  # the last of each subject
 
-    def resume(self, event: Event) -> None:
-        """Of an earlier monitor, which may have had another map."""
-        wires, baseline = self._wires, self._wires.baseline
-        self._new.add(parse(event.far or "::"))
-        if event.kind is Kind.LINK_UP:
-            return
+    def resume(self, story: Sequence[Event]) -> None:
+        """Of earlier monitors, which may have had other maps."""
+        wires, baseline, last = self._wires, self._wires.baseline, story[-1]
+        downs = [each for each in story if each.kind is Kind.LINK_DOWN]
+        event = downs[-1] if downs else last
         by_flow = groupby(event.witnesses, attrgetter("vantage", "target", "flow"))
-        probes = [[*some] for _, some in by_flow]
-        flows = [flow for some in probes if len(flow := baseline.flow_hops_for(some)) == len(some)]
+        probes = [baseline.flow_hops_for(some) for _, some in by_flow]
+        flows = [{at: parse(it.address) for at, it in some.items()} for some in probes if some]
         near, far = (baseline.id(parse(end or "::")) for end in (event.near, event.far))
         # A newer map may have that far address only after other routers.
-        into = wires.into(far) if NONE not in (near, far) else ()
-        own = {wire for wire in into if wires.upstream[wire] == baseline.router[near]}
-        flows += [flow for wire in own for flow in self._answers(wire, wires.flow_hops(wire))]
+        into = wires.into(far) if far != NONE else ()
+        is_told = all(len(flow) == 1 for flow in flows)  # by its far address alone
+        starts = baseline.routers([parse(event.near or "::")])
+        own = {it for it in into if wires.upstream[it] in starts or (flows and is_told)}
+        flows += [
+            flow
+            for wire in own
+            for flow in self._answers(wire, wires.flow_hops(wire), not (flows and is_told))
+        ]
         settled_at = event.first_seen + CONVERGENCE_S
-        self._watch(
-            Failure(event, {*own, *wires.back(near, far)}, settled_at, event.flapping), flows
-        )
+        failure = Failure(wires, event, {*own, *wires.back(near, far)}, settled_at)
+        for each in downs:
+            failure.flaps = failure.flaps + 1 if each.flapping else 0
+        failure.is_mapped = story[0].last_normal <= baseline.finished or story[0] not in downs
+        failure.has_sentinel = any(map(wires.flow_hops, own))
+        if last.kind is Kind.LINK_UP:
+            failure.returned_at = last.confirmed
+        self._watch(failure, flows)
 
-    def across(self, path: Collection[int], since: float) -> Failure | None:
+    def is_down(self, subject: str) -> bool:
+        return subject in self._known and self._known[subject].is_down
+
+    def across(self, path: dict[int, int], since: float) -> Failure | None:
         """One that a path lists, and that has been down at any time `since`."""
-        known = [*self._open.values(), *(failure for at, failure in self._returned if at > since)]
-        routers = self._routers(path)
-        return next((each for each in known if self._lies_among(each, routers)), None)
+        known = (each for each in self._known.values() if each.returned_at > since)
+        return next((each for each in known if each.lies_on(path)), None)
+
+    def that_stops(self, course: Course) -> Event | None:
+        """The event of a failed link at which it is dropped or sent back."""
+        return next((each.event for each in self._open() if each.stops(course)), None)
 
     def is_beside(self, course: Course) -> bool:
-        """Whether it passes a router at which a failed link begins."""
-        wires, failed = self._wires, [wire for each in self._open.values() for wire in each.wires]
-        return not wires.baseline.identities(course.hops.values()).isdisjoint(
-            self._routers(wires.near[failed].tolist())
-        )
+        """Whether it leaves its path at a router at which a failed link begins."""
+        starts = [course.hops.get(run[0] - 1) for _, run in course.stretches()]
+        routers = self._wires.baseline.identities([*starts, *course.strange.values()])
+        return any(near in routers for each in self._open() for near, _ in each.ends)
 
-    def takes_new_link(self, course: Course) -> bool:
-        """One that an event has named, in either direction."""
-        fars = [far for _, far in course.new_links()]
-        return any(far == known or share_a_link(far, known) for far in fars for known in self._new)
+    def unexplained(self, course: Course) -> list[int]:
+        """Its strange hops, but for those round a failed link or across one that has returned."""
+        since, known = course.time - 2 * CONVERGENCE_S, self._known.values()
+        failed = [h for it in known if it.returned_at > since for h in it.hops_on(course.listed)]
+        crossed = {hop for each in known if each.is_mapped for hop in each.crossings(course)}
+        return [
+            hop
+            for round, run in course.stretches()
+            if not any(each in round for each in failed)
+            if crossed.isdisjoint(range(run[0] - 1, run[-1] + 2))
+            for hop in run
+        ]
+
+    def has_diverted(self, course: Course, since: float) -> bool:
+        """Whether a link has failed or returned `since`, where it has left its way `before`."""
+        ways = course.before, course.hops
+        changed = {*ways[0].values()} ^ {*ways[1].values()}
+        hops = [(way, hop) for way in ways for hop, each in way.items() if each in changed]
+        around = {way.get(hop + step) for way, hop in hops for step in (-1, 0)}
+        return any(it.has_changed(since) and it.touches(around) for it in self._known.values())
 
     def absorb(self, loss: Loss) -> bool:
         """Add it to a failure that explains it, if one does."""
-        for failure in self._open.values():
-            if self._is_own(failure, loss):
-                failure.named.append(loss)
-                failure.wires.add(loss.wire)
-                failure.losses.append(loss)
-                return True
-        passed = {each.flow_hop: {*each.ids.values()} - {NONE} for each in loss.courses}
-        paths = [
-            self._routers({*path, *passed.get(flow_hop, ())})
-            for flow_hop, path in zip(loss.flow_hops, loss.paths, strict=True)
-        ]
-        for failure in self._open.values():
-            listing = sum(self._lies_among(failure, routers) for routers in paths)
-            is_timely = loss.last_normal <= failure.settled_at
-            if is_timely and 2 * listing >= len(paths) and not loss.is_the_end:
-                failure.losses.append(loss)
-                return True
-        return all(map(self.takes_new_link, loss.courses))
+        if failure := next((each for each in self._open() if each.is_own(loss)), None):
+            failure.name(loss)
+        elif failure := next((each for each in self._open() if each.has_idled(loss)), None):
+            failure.losses.append(loss)
+        return bool(failure) or any(each.has_relieved(loss) for each in self._known.values())
 
     def announce(self, loss: Loss) -> None:
         wires, baseline, course = self._wires, self._wires.baseline, loss.courses[0]
-        if relief := loss.relief:
-            self._new.add(relief[1])
-            return self._emit(self._event(Kind.LINK_UP, loss, *relief, [loss.wire]))
-        near = course.before.get(course.flow_hop.hop - 1 - loss.gap)
+        near, far = (
+            course.before.get(course.flow_hop.hop - 1 - loss.gap),
+            baseline.address(loss.far),
+        )
         if near is None or not wires.joins(baseline.id(near), loss.far):
             near = baseline.address(loss.near)
         flow_hops = dict.fromkeys([course.flow_hop, *wires.flow_hops(loss.wire)])
-        flows = self._answers(loss.wire, [*{each[:3]: each for each in flow_hops}.values()])
+        # Another failure may change the near router's address, so it is asked only if need be.
+        needs_near = wires.is_shared[loss.wire] or bool(loss.sightings)
+        flows = self._answers(loss.wire, [*{it[:3]: it for it in flow_hops}.values()], needs_near)
         own = {loss.wire, *wires.back(loss.near, loss.far)}
-        event = self._event(Kind.LINK_DOWN, loss, near, baseline.address(loss.far), own)
-        event = replace(event, witnesses=tuple(chain(*map(baseline.witnesses, flows))))
-        self._returned = [each for each in self._returned if each[0] > self._prober.now - FLAP_S]
-        last = next(
-            (it for _, it in reversed(self._returned) if not own.isdisjoint(it.wires)), None
-        )
-        if last:
-            ends = {"near": last.event.near, "far": last.event.far}
-            event = replace(event, subject=last.event.subject, flapping=True, **ends)
-        self._emit(event)
-        flaps = last.flaps + 1 if last else 0
-        self._watch(Failure(event, own, loss.settled_at, flaps, [loss], [loss]), flows)
-
-    def _event(
-        self, kind: Kind, loss: Loss, near: Address, far: Address, wires: Collection[int]
-    ) -> Event:
-        ends = [(self._wires.upstream.item(each), self._wires.far.item(each)) for each in wires]
+        ends = [(wires.upstream.item(each), wires.far.item(each)) for each in own]
         touched = self._impact.across(ends, loss.flow_hops)
-        subject, state = f"link {text(near)} {text(far)}", kind.removeprefix("link_")
-        times = Times(loss.last_normal, loss.first_seen)
-        event = loss.courses[0].event(kind, subject, state, times, self._prober.now, touched)
-        return replace(event, near=text(near), far=text(far))
+        subject, times = f"link {text(near)} {text(far)}", Times(loss.last_normal, loss.first_seen)
+        event = course.event(Kind.LINK_DOWN, subject, "down", times, self._prober.now, touched)
+        event = replace(event, near=text(near), far=text(far))
+        returned = (each for each in self._known.values() if not each.is_down)
+        last = next((it for it in returned if own & it.wires or it.event.subject == subject), None)
+        failure = Failure(wires, event, own, loss.settled_at)
+        failure.name(loss)
+        self._fail(failure, last, flows)
 
-    def lies_on(self, failure: Failure, path: Collection[int]) -> bool:
-        return self._lies_among(failure, self._routers(path))
+    def _open(self) -> list[Failure]:
+        return [each for each in self._known.values() if each.is_down]
 
-    def _routers(self, path: Collection[int]) -> set[int]:
-        return {*self._wires.baseline.identity[[*path]].tolist()}
+    def _fail(self, failure: Failure, last: Failure | None, flows: list[Answers]) -> None:
+        witnesses = (self._wires.baseline.witness(*each) for flow in flows for each in flow.items())
+        failure.event = event = replace(failure.event, witnesses=tuple(witnesses))
+        if last:
+            is_flap = last.returned_at > self._prober.now - FLAP_S
+            failure.flaps, failure.is_mapped = (last.flaps + 1) * is_flap, last.is_mapped
+            names = {name: getattr(last.event, name) for name in ("subject", "near", "far")}
+            failure.event = replace(event, flapping=is_flap, **names)
+        self._emit(failure.event)
+        self._watch(failure, flows)
 
-    def _lies_among(self, failure: Failure, routers: set[int]) -> bool:
-        """By its routers, since a path may lack some of the parallel links between them."""
-        wires, identity = self._wires, self._wires.baseline.identity.item
-        ends = ((wires.near.item(each), wires.far.item(each)) for each in failure.wires)
-        return any(identity(near) in routers and identity(far) in routers for near, far in ends)
-
-    def _is_own(self, failure: Failure, loss: Loss) -> bool:
-        if failure.named:
-            return any(loss.wire == it.wire or loss.is_of_one_link(it) for it in failure.named)
-        baseline = self._wires.baseline
-        near, far = (parse(end or "::") for end in (failure.event.near, failure.event.far))
-        ours = [baseline.address(loss.near), baseline.address(loss.far)]
-        is_mate = far != ours[1] and share_a_link(far, ours[1])
-        is_between = baseline.identities([near, far]) == baseline.identities(ours)
-        return is_mate or (
-            is_between and (far == ours[1] or loss.last_normal <= failure.settled_at)
-        )
-
-    def _answers(self, wire: int, flow_hops: list[FlowHop]) -> list[Answers]:
+    def _answers(self, wire: int, flow_hops: list[FlowHop], needs_near: bool) -> list[Answers]:
         wires, baseline = self._wires, self._wires.baseline
         flows = [{flow_hop: baseline.address(wires.far.item(wire))} for flow_hop in flow_hops]
-        if not wires.needs_near[wire]:
+        if not needs_near:
             return flows
         nears = [flow_hop.at(flow_hop.hop - 1 - wires.gap.item(wire)) for flow_hop in flow_hops]
         heard = [baseline.measured(each).get(each.hop) for each in nears]
@@ -183,15 +165,35 @@ class Failures:
         return [it | {at: a or usual} for it, at, a in zip(flows, nears, heard, strict=True)]
 
     def _watch(self, failure: Failure, flows: list[Answers]) -> None:
+        self._known[failure.event.subject] = failure
+        vigil = Vigil(self._prober, self._asker, self._wires.baseline, flows)
+        self._prober.tasks.spawn(self._follow(failure, vigil))
+
+    async def _follow(self, failure: Failure, vigil: Vigil) -> None:
+        """Until it is back and a sentinel watches it, or it has failed again."""
         prober, event = self._prober, failure.event
-
-        async def await_return() -> None:
+        if failure.is_down:
             hold_s = HOLDS_S[min(failure.flaps, len(HOLDS_S) - 1)]
-            sequel = await Vigil(prober, self._asker, flows, hold_s).keep(event)
-            self._emit(sequel if failure.wires else replace(sequel, state="up"))  # the map lacks it
-            self._open.pop(event.subject, None)
-            self._returned.append((prober.now, failure))
+            course, times = await vigil.await_return(event.confirmed, hold_s)
+            failure.returned_at = prober.now
+            self._emit(course.sequel(event, Kind.LINK_UP, times, prober.now))
             self._ended(failure)
+        if not failure.has_sentinel:
+            course, times = await vigil.await_relapse(lambda it: self._shows_relapse(failure, it))
+            if self._known.get(event.subject) is failure:
+                event = replace(
+                    course.sequel(event, Kind.LINK_DOWN, times, prober.now), state="down"
+                )
+                again = Failure(self._wires, event, failure.wires, times.first_seen + CONVERGENCE_S)
+                again.has_sentinel = False
+                self._fail(again, failure, vigil.flows)
+        elif not failure.is_mapped:
+            await prober.until(failure.returned_at + FLAP_S)
+            if self._known.get(event.subject) is failure:
+                del self._known[event.subject]
 
-        self._open[event.subject] = failure
-        prober.tasks.spawn(await_return())
+    def _shows_relapse(self, failure: Failure, course: Course) -> bool:
+        """Whether it goes as it did while the map was made without that link."""
+        if course.falls_short or self.unexplained(course) or failure.crossings(course):
+            return False
+        return failure.touches(course.hops.values()) or not self.across(course.listed, course.time)

@@ -1,6 +1,6 @@
 """How many paths cross each address, by a sample of the map's."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Sequence, Set
 from typing import NamedTuple
 
 import numpy as np
@@ -22,12 +22,10 @@ class Touched(NamedTuple):
     prefixes: int
 
 
-def scaled(total: int, changed: Sequence[FlowHop], tried: Sequence[FlowHop], trait: str) -> int:
-    """The vantages or prefixes that a change touches, by a sample of them."""
-    some, every = (
-        len({getattr(each, trait) for each in flow_hops}) for flow_hops in (changed, tried)
-    )
-    return total * some // every
+def scaled(total: int, changed: Set[int], sample: Set[int]) -> int:
+    """The vantages or prefixes that a change touches. Those that were tried because they had
+    changed say nothing of the rest, so the share is that in a fair `sample`."""
+    return max(total * len(changed & sample) // max(len(sample), 1), len(changed))
 
 
 class Impact:

@@ -1,8 +1,8 @@
 """A sentinel on every wire, and what follows when its answer changes."""
 
 import math
-from collections.abc import Callable, Container, Iterable, Sequence
-from itertools import cycle
+from collections.abc import Callable, Collection, Container, Iterable, Sequence
+from itertools import cycle, filterfalse
 
 import numpy as np
 
@@ -15,7 +15,8 @@ from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import FlowHop
 from hopfleet.monitor.blame import Blame
 from hopfleet.monitor.crossings import Crossings
-from hopfleet.monitor.failures import Failure, Failures
+from hopfleet.monitor.effects import Failure
+from hopfleet.monitor.failures import Failures
 from hopfleet.monitor.impact import Impact
 from hopfleet.monitor.locating import Loss
 from hopfleet.monitor.sentinels import TICK_S, Gate, Sentinels
@@ -34,7 +35,8 @@ class Links:
     """Sentinel n asks wire n's far end, and n + len(wires) its near one where that is needed.
 
     `suspect` is called with each flow that has left a wire for a reason that names no link.
-    `strayed` holds the origins whose routes are known to have changed.
+    `strayed` holds the origins whose routes are known to have changed, and `is_cut_off` tells the
+    flows that are known to be lost.
     """
 
     def __init__(
@@ -46,6 +48,7 @@ class Links:
         emit: Callable[[Event], None],
         suspect: Callable[[FlowHop, Address], None],
         strayed: Container[int],
+        is_cut_off: Callable[[FlowHop], bool],
     ) -> None:
         self._prober, self._asker, self._wires, self._suspect = gate.prober, asker, wires, suspect
         self.failures = Failures(gate.prober, asker, wires, impact, emit, self._revive_all)
@@ -54,10 +57,11 @@ class Links:
             gate.prober, asker, self._crossings, self.failures, self.sweep, self._revive
         )
         self._impact, self._share = impact, impact.share[wires.far]
-        self._strayed = strayed
+        self._strayed, self._is_cut_off = strayed, is_cut_off
         self._turnstile = Turnstile(gate.prober.tasks, MOST_CHECKS)
         self._checks: dict[int, Task[None]] = {}
         self._lapsed: dict[int, set[FlowHop]] = {}  # witnesses that left while it still worked
+        self._shifted: set[int] = set()  # wires whose flows left only the hop at which they cross
         self._lost: dict[int, Loss] = {}
         self.sentinels = it = Sentinels(gate, "sentinel", 2 * len(wires), self._alarm)
         it.expected[:], it.by_router[len(wires) :] = np.append(wires.far, wires.near), True
@@ -84,6 +88,13 @@ class Links:
             while not check.done and prober.now < now + MOST_WAIT_S:
                 await prober.sleep(TICK_S)
         return [self._lost[each] for each in wires if each in self._lost]
+
+    async def account_for(self, path: Collection[int], since: float) -> list[Loss]:
+        """Return once any failure of a link on that path has been announced."""
+        losses = await self.sweep(self._wires.on(path), since, in_turn=True)
+        for explained in filter(None, [each.explained for each in losses]):
+            await explained
+        return losses
 
     def _is_favoured(self) -> Array:
         wires, listed = self._wires, self._wires.baseline.index.addresses.inventory != NONE
@@ -114,7 +125,8 @@ class Links:
 
     def _check(self, wire: int, seen_at: float) -> Task[None]:
         async def check() -> None:
-            loss = await self._examine(wire, seen_at)
+            with self._asker.inquiry():
+                loss = await self._examine(wire, seen_at)
             del self._checks[wire]
             if loss is None:
                 return self.sentinels.begin(np.array(self._rows(wire)))
@@ -134,6 +146,7 @@ class Links:
             self.sentinels.normal_at[self._rows(wire)] = began
             return None
         standing = asker.present([own, *self._standing(wire)])
+        standing = [*filterfalse(self._is_cut_off, standing)] or standing
         others = [
             each for each in asker.present([*standing, *wires.flow_hops(wire)]) if each != own
         ]
@@ -151,8 +164,13 @@ class Links:
             if own not in found and own in standing:
                 lapsed = {*self._lapsed.get(wire, ()), own, *tried}.difference(found)
                 self._lapsed[wire] = lapsed.intersection(wires.flow_hops(wire))
+                is_shifted = any(it[:3] == each[:3] for it in lapsed for each in found)
+                (self._shifted.add if is_shifted else self._shifted.discard)(wire)
                 self._suspect(own, far)
             return None
+        # One origin's outage says nothing of a wire that other flows would get to.
+        near = wires.near.item(wire)
+        courses = [it for it in courses if it.meets(near) or not it.falls_short] or courses
         heard = await asker.without_outages(courses)
         if not heard or all(map(locating.is_merely_mute, heard)):
             return None
@@ -162,7 +180,10 @@ class Links:
         pairs = [each for each in pairs if origin(each.prefix) not in self._strayed] or flow_hops[
             :1
         ]
-        return Loss(wires, wire, self._normal_at(wire), seen_at, flow_hops, heard, pairs)
+        former = wires.flow_hops(wire) + self._listing(wire) if wire in self._shifted else []
+        origins = {it for each in former if (it := origin(each.prefix)) not in self._strayed}
+        origins.update(origin(each.prefix) for each in pairs)
+        return Loss(wires, wire, self._normal_at(wire), seen_at, flow_hops, heard, pairs, origins)
 
     def _listing(self, wire: int) -> list[FlowHop]:
         """Some pairs that the map takes to cross it."""
@@ -182,8 +203,10 @@ class Links:
 
     async def _follow(self, loss: Loss) -> None:
         """Find the cause, and then wait for the wire to come into use again."""
-        if loss.explained and not await loss.explained:
-            self._suspect(loss.courses[0].flow_hop, self._wires.baseline.address(loss.far))
+        with self._asker.inquiry():
+            if loss.explained and not await loss.explained:
+                self._suspect(loss.courses[0].flow_hop, self._wires.baseline.address(loss.far))
+        far, met_at = self._wires.baseline.address(loss.far), self._prober.now
         for flow_hop in cycle(dict.fromkeys([*loss.flow_hops, *self._wires.flow_hops(loss.wire)])):
             await self._prober.sleep(self.sentinels.period_s.item(loss.wire))
             if not self._stands(loss):
@@ -191,6 +214,18 @@ class Links:
             crosses = await self._crossings.among(loss.wire, self._asker.present([flow_hop]))
             if crosses:
                 self._revive(loss, crosses)
+            elif loss.sightings and loss.may_be_crossed:  # and so it may yet fail
+                asked = self._asker.present(loss.sightings)
+                if (
+                    asked
+                    and (it := await self._asker.result(asked[0], far))
+                    and it.responder == far
+                ):
+                    met_at = it.time
+                elif self._stands(loss):
+                    self.sentinels.normal_at[self._rows(loss.wire)] = met_at
+                    self._revive(loss)
+                    self._alarm(loss.wire)
 
     def _stands(self, loss: Loss) -> bool:
         return self._lost.get(loss.wire) is loss
@@ -210,9 +245,7 @@ class Links:
     async def _restore_witnesses(self, failure: Failure) -> None:
         listed = self._wires.baseline.listed
         for n, flow_hops in enumerate(list(filter(None, self._lapsed.values()))):
-            flow_hops -= {
-                each for each in flow_hops if self.failures.lies_on(failure, listed(each))
-            }
+            flow_hops -= {each for each in flow_hops if failure.lies_on(listed(each))}
             if n % RESTORED_AT_ONCE == 0:
                 await self._prober.sleep(0)
 

@@ -8,7 +8,6 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import chain
 
-from hopfleet.core.addresses import Address, share_a_link
 from hopfleet.core.tasks import Task
 from hopfleet.maps.arrays import NONE
 from hopfleet.monitor.baseline import FlowHop
@@ -31,6 +30,7 @@ class Loss:
     flow_hops: list[FlowHop]  # that crossed it until then
     courses: list[Course]  # of a few of those
     pairs: list[FlowHop]  # those, and others that the map takes to have crossed it
+    origins: set[int]  # toward which it was still in use
     is_passable: bool = False  # probes to its far address still come by its near router
     trial: Task[None] | None = None  # that finds that out
     verdict: Task[bool] | None = None  # whether it is borne out; a failure is announced then
@@ -41,6 +41,13 @@ class Loss:
         self.near, self.far, self.gap = (int(c[wire]) for c in (wires.near, wires.far, wires.gap))
         self.paths = list(map(wires.baseline.listed, self.flow_hops))
         self.ways = [wires.on(path) | {wire} for path in self.paths]
+
+    @property
+    def sightings(self) -> list[FlowHop]:
+        """Where its far end still answers."""
+        return [
+            it.flow_hop.at(h) for it in self.courses for h, id in it.ids.items() if id == self.far
+        ]
 
     @property
     def is_cut(self) -> bool:
@@ -87,21 +94,18 @@ class Loss:
             may_cross(it, h) for it in self.courses for h, id in it.ids.items() if id in fars
         )
 
+    @property
+    def working_siblings(self) -> set[int]:
+        """The far ends of the other links between its two routers that its flows now take."""
+        met = {each.ids[hop] for each in self.courses for hop in each.meets(self.far)}
+        return met.intersection(self.wires.after(self.near)) - {self.far}
+
     def only_lacks_near(self, others: Sequence["Loss"]) -> bool:
         """Its far end still answers, and its near address has gone with another wire."""
         router = self.wires.baseline.router
-        is_met = any(self.far in each.ids.values() for each in self.courses)
-        return is_met and any(router[each.far] == router[self.near] for each in others)
-
-    @property
-    def relief(self) -> tuple[Address, Address] | None:
-        """A link that the map lacks, by which all its flows now take a shorter way."""
-        gains = [each.hops_gained(self.far) for each in self.courses]
-        if self.is_cut or any(each is None or each >= 0 for each in gains):
-            return None
-        first, *others = (each.new_links() for each in self.courses)
-        shared = (it for it in first if all(it[1] in [far for _, far in own] for own in others))
-        return next(shared, None)
+        return bool(self.sightings) and any(
+            router[each.far] == router[self.near] for each in others
+        )
 
     @property
     def settled_at(self) -> float:
@@ -111,7 +115,7 @@ class Loss:
     def is_of_one_link(self, other: "Loss") -> bool:
         """With the other in either direction, or between the same two routers."""
         wires, baseline = self.wires, self.wires.baseline
-        if self.far != other.far and share_a_link(*map(baseline.address, (self.far, other.far))):
+        if wires.are_mates(*map(baseline.address, (self.far, other.far))):
             return True
         if self.last_normal > other.settled_at:
             return False
@@ -121,7 +125,8 @@ class Loss:
         # A router that is silent or answers from its egress does not show the link into it.
         are_veiled = all(it.gap or wires.ends_in_egress(it.wire) for it in (self, other))
         has_same_start = baseline.identity[self.near] == baseline.identity[other.near]
-        return ours == theirs or self.far == other.far or (are_veiled and has_same_start)
+        is_between = ours == theirs and not (has_same_start and self.working_siblings)
+        return is_between or self.far == other.far or (are_veiled and has_same_start)
 
 
 def is_merely_mute(course: Course) -> bool:

@@ -8,12 +8,16 @@ from typing import NoReturn
 from msgspec.structs import replace
 
 from hopfleet.core.addresses import Address
+from hopfleet.core.errors import HopfleetError
 from hopfleet.core.events import Event, Kind, Reading
 from hopfleet.core.job import Job
+from hopfleet.core.tasks import Future
 from hopfleet.maps.reader import Map
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import Baseline, FlowHop
 from hopfleet.monitor.containment import ContainedProber
+from hopfleet.monitor.ends import Ends
+from hopfleet.monitor.failures import FLAP_S
 from hopfleet.monitor.impact import Impact
 from hopfleet.monitor.links import Links
 from hopfleet.monitor.outages import Outages
@@ -25,6 +29,12 @@ from hopfleet.monitor.sentinels import TICK_S, Gate
 from hopfleet.monitor.wires import Wires
 from hopfleet.planner.probing import Prober
 
+# A map may have taken in a change that nobody had time to confirm. So a monitor that starts so
+# soon after a round's end first concludes the map before, for so long at most.
+HANDOVER_S = 120.0
+LAST_LOOKS, LAST_LOOK_S = 8, 2.0  # that each rover takes then
+UNSENT_S = 60.0  # without any sentinel, after which nothing is being watched
+
 
 class Chart:
     """All that a monitor takes from a map. A large one needs seconds, so make it in a thread."""
@@ -32,8 +42,15 @@ class Chart:
     def __init__(self, job: Job, map_dir: Path) -> None:
         self.baseline = baseline = Baseline(job, Map(map_dir))
         self.wires, self.impact = Wires(baseline), Impact(baseline)
-        self.samples, self.pairs = Samples(baseline), mapped_pairs(baseline)
+        self.samples, self.pairs = Samples(baseline), mapped_pairs(self.wires)
         self.manifest = baseline.map.manifest
+
+    def is_fresh(self, now: float) -> bool:
+        return now < self.baseline.finished + HANDOVER_S
+
+    def needs_since(self, now: float) -> float:
+        """From when its monitor must know the events that have ended."""
+        return min(self.baseline.started, now - FLAP_S)
 
 
 class Monitor:
@@ -46,27 +63,41 @@ class Monitor:
         self._prober = prober = ContainedProber(host)
         self._gate = gate = Gate(prober, chart.baseline, has_round)
         asker, samples, emit = Asker(prober, chart.wires), chart.samples, self._emit
-        strayed = set[int]()
+        self._asker, strayed = asker, set[int]()
         self._links = links = Links(
-            gate, asker, chart.wires, chart.impact, emit, self._suspect, strayed
+            gate, asker, chart.wires, chart.impact, emit, self._suspect, strayed, self._is_cut_off
         )
-        outages = Outages(gate, asker, samples, emit)
-        reroutes = Reroutes(gate, asker, samples, links.failures, emit, strayed)
+        self._outages = outages = Outages(gate, asker, samples, links.failures, emit)
+        reroutes = Reroutes(gate, asker, samples, links, emit, strayed)
         self._routes = Routes(gate, asker, samples, links, outages, reroutes)
+        self._ends = Ends(gate, asker, samples, self._routes.suspect)
         suspect = partial(self._routes.suspect, is_watched=True)
-        self._pairs = Pairs(gate, asker, chart.pairs, emit, suspect)
+        self._pairs = Pairs(gate, asker, chart.pairs, emit, suspect, outages.is_lost)
+        self._ticks = [links.sentinels.tick, self._routes.tick, self._ends.tick, self._pairs.tick]
         resume = {
             Kind.LINK_DOWN: links.failures.resume,
             Kind.LINK_UP: links.failures.resume,
             Kind.UNREACHABLE: outages.resume,
+            Kind.REACHABLE: outages.resume,
             Kind.REROUTED: reroutes.resume,
             Kind.LATENCY: self._pairs.resume,
         }
-        open_events = [it for it in {each.subject: each for each in history}.values() if it.state]
-        prober.tasks.spawn(self._run([partial(resume[each.kind], each) for each in open_events]))
+        stories: dict[str, list[Event]] = {}
+        for event in history:
+            stories[event.subject] = [*stories.pop(event.subject, ()), event]
+        self._told_at = {subject: story[-1].confirmed for subject, story in stories.items()}
+        prober.tasks.spawn(self._run([partial(resume[it[-1].kind], it) for it in stories.values()]))
 
-    def stop(self, error: Exception) -> None:
-        self._prober.tasks.error = error
+    @property
+    def is_watching(self) -> bool:
+        return self._gate.prober.now < self._gate.sent_at + UNSENT_S
+
+    def conclude(self) -> Future[None]:
+        """Take a last look at everything. Done once all that it has found is reported."""
+        return self._prober.tasks.spawn(self._conclude())
+
+    def stop(self, error: Exception | None = None) -> None:
+        self._prober.tasks.error = error or HopfleetError("another monitor has taken over")
 
     def take(self) -> tuple[list[Event], list[Reading]]:
         """What is new since the last call. Raises the exception that has ended it, if one has."""
@@ -79,19 +110,42 @@ class Monitor:
     async def _run(self, resumptions: list[Callable[[], None]]) -> NoReturn:
         for resume in resumptions:
             resume()
-        ticks = [self._links.sentinels.tick, self._routes.tick, self._pairs.tick]
+        ticks = self._ticks
         while True:
             self._gate.baseline.flows.random.shuffle(ticks)  # so that none starves at a busy router
             for tick in ticks:
                 tick()
             await self._gate.prober.sleep(TICK_S)
 
+    async def _conclude(self) -> None:
+        prober, ends_at = self._gate.prober, self._prober.now + HANDOVER_S
+        for part in self._links, self._pairs:
+            part.sentinels.hasten(LAST_LOOKS * LAST_LOOK_S / 2)
+        for _ in range(LAST_LOOKS):
+            for rovers in self._routes.sentinels, self._ends.sentinels:
+                rovers.hasten(LAST_LOOK_S)
+            await prober.sleep(LAST_LOOK_S)
+        self._ticks.clear()
+        while self._asker.inquiries and prober.now < ends_at:
+            await prober.sleep(TICK_S)
+
     def _suspect(self, flow_hop: FlowHop, expected: Address) -> None:
         self._routes.suspect(flow_hop, expected)
 
+    def _is_cut_off(self, flow_hop: FlowHop) -> bool:
+        return self._outages.covers(flow_hop)
+
     def _emit(self, event: Event) -> None:
-        """What no sentinel has seen as it was, the round has."""
-        manifest = self._gate.baseline.map.manifest
-        last_normal = event.last_normal if event.last_normal > 0 else manifest.started
-        last_normal = min(last_normal, event.first_seen)
-        self._events.append(replace(event, id=0, map=manifest.version, last_normal=last_normal))
+        """What no sentinel has seen as it was, the round has. An earlier monitor's clock may have
+        been ahead."""
+        baseline = self._gate.baseline
+        last_normal = event.last_normal if event.last_normal > 0 else baseline.started
+        self._events.append(
+            replace(
+                event,
+                id=0,
+                map=baseline.map.manifest.version,
+                last_normal=min(last_normal, event.first_seen),
+                confirmed=max(event.confirmed, self._told_at.get(event.subject, 0.0)),
+            )
+        )

@@ -1,126 +1,224 @@
-"""Prefixes that can no longer be reached, and their return."""
+"""Origins that can no longer be reached, wholly or in part, and their return."""
 
-from collections.abc import Callable
-from itertools import cycle
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from hopfleet.core.addresses import Address, text
+from hopfleet.core.addresses import text
 from hopfleet.core.events import Event, Kind
-from hopfleet.maps.arrays import NONE
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import FlowHop
 from hopfleet.monitor.courses import Course, Times
-from hopfleet.monitor.impact import Touched, scaled
+from hopfleet.monitor.failures import Failures
+from hopfleet.monitor.impact import Touched
+from hopfleet.monitor.locating import CONVERGENCE_S
+from hopfleet.monitor.looks import Looks
+from hopfleet.monitor.reach import Reach, Survey
 from hopfleet.monitor.samples import Samples
 from hopfleet.monitor.sentinels import Gate
 
-OTHER_VANTAGES, OTHER_PREFIXES = 3, 3  # that are traced too; the second for its class and origin
-LOOK_S, STEADY_S = 15.0, 20.0  # between looks for a return, and for which that must last
+PREFIXES, BEHIND_A_LINK = 24, 4  # of one origin that are traced; a link may cut off thousands
+STEADY_S = 20.0  # for which a return must last
+MANY = 8  # origins that some vantages have lost at one place; further ones share one event
 ALL, SOME = "unreachable", "partly unreachable"
+
+
+@dataclass(eq=False)
+class _Outage:
+    reach: Reach
+    event: Event | None = None  # its last; origins that are cut off at one place share a subject
+    is_in_review: bool = False
 
 
 class Outages:
     def __init__(
-        self, gate: Gate, asker: Asker, samples: Samples, emit: Callable[[Event], None]
+        self,
+        gate: Gate,
+        asker: Asker,
+        samples: Samples,
+        failures: Failures,
+        emit: Callable[[Event], None],
     ) -> None:
-        self._prober, self._baseline, self._random = gate.prober, gate.baseline, gate.random
-        self._asker, self._samples, self._emit = asker, samples, emit
-        self._open: dict[str, Event] = {}
-        self._within: dict[int, str] = {}  # by origin that is gone altogether: the subject
+        self._gate, self._prober, self._baseline = gate, gate.prober, gate.baseline
+        self._asker, self._samples, self._failures, self._emit = asker, samples, failures, emit
+        self._followed: defaultdict[int, list[_Outage]] = defaultdict(list)  # by origin
+        self._members: defaultdict[str, list[_Outage]] = defaultdict(list)  # by open subject
 
-    def resume(self, event: Event) -> None:
-        if answers := self._baseline.flow_hops_for(event.witnesses):
-            self._open[event.subject] = event
-            self._prober.tasks.spawn(self._await_return(event, answers))
+    def resume(self, story: Sequence[Event]) -> None:
+        """One that has ended is followed too, since the map may show it."""
+        baseline, event = self._baseline, story[-1]
+        opened = next((each for each in reversed(story) if each.state), event)
+        if found := baseline.flow_hops_for(opened.witnesses):
+            witnesses = {at.at(baseline.own_flow(*at[:2]).hop): it for at, it in found.items()}
+            outage = self._outage_of(next(iter(witnesses)))
+            outage.event, outage.reach.witnesses = event, witnesses
+            (outage.reach.lost if event.state else outage.reach.whole).extend(witnesses)
+            if event.state:
+                self._members[event.subject].append(outage)
+            self._begin(outage, is_mapped=story[0].last_normal <= baseline.finished)
 
-    def covers(self, prefix: int) -> bool:
-        return self._within.get(self._baseline.origin.item(prefix)) in self._open
+    def covers(self, flow_hop: FlowHop) -> bool:
+        """Whether an open event stands for its pair. Its origin's flows are traced in turn then."""
+        for outage in self._of(flow_hop):
+            if (event := outage.event) and (lost := outage.reach.lost):
+                vantages, prefixes = ({each[n] for each in lost} for n in (0, 1))
+                if (flow_hop.vantage in vantages or event.vantages > len(vantages)) and (
+                    flow_hop.prefix in prefixes or event.prefixes > len(prefixes)
+                ):
+                    return True
+        return False
 
-    async def confirm(self, first: Course, times: Times, link: Event | None) -> None:
-        """`first` falls short, perhaps at a `link` that is down."""
-        asker, baseline, prefix = self._asker, self._baseline, first.flow_hop.prefix
-        flow_hops = asker.from_elsewhere(first.flow_hop, OTHER_VANTAGES)
-        flow_hops += asker.present(self._samples.around(prefix, OTHER_PREFIXES, self._random))
-        courses = await asker.without_outages([first, *await asker.traces(flow_hops)])
-        short = [each for each in courses if each.falls_short]
-        is_whole = len(short) == len(courses)
-        if first not in short or not first.lost_answer or len(short) < 2 or (link and not is_whole):
+    def is_lost(self, course: Course) -> bool:
+        """Whatever the map says, if that was made during the outage."""
+        reaches = [each.reach for each in self._of(course.flow_hop)]
+        if any(it.prefix == course.flow_hop.prefix for each in reaches for it in each.witnesses):
+            return any(each.is_lost(course) for each in reaches)
+        stops = {it.event.near for it in self._of(course.flow_hop) if it.event and it.reach.lost}
+        is_all = any(
+            it.event and it.event.state == ALL and self._is_everyones(it.event)
+            for it in self._of(course.flow_hop)
+        )
+        is_alike = is_all or bool(course.last and text(course.last) in stops)
+        return course.is_lost or (is_alike and self.covers(course.flow_hop) and not course.arrives)
+
+    async def confirm(self, first: Course, times: Times) -> None:
+        """`first` has been lost since then."""
+        known = self._of(first.flow_hop)
+        outage = known[0] if known else self._outage_of(first.flow_hop)
+        if outage.reach.was_whole(first) and not self.covers(first.flow_hop):
+            await self._review(outage, self._baseline.own_flow(*first.flow_hop[:2]), first, times)
+            if outage.reach.lost and outage not in self._of(first.flow_hop):
+                self._begin(outage, is_mapped=False)
+
+    def _of(self, flow_hop: FlowHop) -> list[_Outage]:
+        return self._followed.get(self._baseline.origin.item(flow_hop.prefix), [])
+
+    def _outage_of(self, flow_hop: FlowHop) -> _Outage:
+        origin = self._baseline.origin.item(flow_hop.prefix)
+        return _Outage(Reach(self._baseline, self._asker, self._samples, origin))
+
+    def _begin(self, outage: _Outage, is_mapped: bool) -> None:
+        self._followed[outage.reach.origin].append(outage)
+        self._prober.tasks.spawn(self._follow(outage, is_mapped))
+
+    async def _follow(self, outage: _Outage, is_mapped: bool) -> None:
+        """Until it has ended, and the map's own sentinels would see it begin again."""
+        reach, looks = outage.reach, Looks(self._gate, self._asker, self._followed.__len__)
+        steady_at = outage.event.confirmed if outage.event else 0.0
+        while reach.lost or is_mapped:
+            await looks.wait()
+            lost = [*self._askable(outage).values()]
+            courses = await looks.at(lost, reach.whole)
+            changed = [each for each in courses if reach.is_lost(each) != (each.flow_hop in lost)]
+            for first in changed[:1]:
+                await self._prober.sleep(STEADY_S if first.flow_hop in lost else CONVERGENCE_S)
+                await self._review(outage, first.flow_hop, first, Times(steady_at, first.time))
+            steady_at = min((each.time for each in courses), default=steady_at)
+        self._followed[reach.origin].remove(outage)
+        if not self._followed[reach.origin]:
+            del self._followed[reach.origin]
+
+    def _askable(self, outage: _Outage) -> dict[FlowHop, FlowHop]:
+        """For each lost flow, itself. If all vantages have lost it, any other may stand in."""
+        asker, lost = self._asker, outage.reach.lost
+        askable = {each: each for each in asker.present(lost)}
+        if self._is_everyones(outage.event):
+            for vantage in self._samples.vantages(outage.reach.origin, asker.senders, 1):
+                return {each: each._replace(vantage=vantage) for each in lost} | askable
+        return askable
+
+    def _is_everyones(self, event: Event | None) -> bool:
+        return bool(event and event.vantages >= len(self._baseline.sender))
+
+    async def _review(self, outage: _Outage, flow_hop: FlowHop, seen: Course, times: Times) -> None:
+        """Survey it, and report the result if that flow is still as it was `seen` afterwards."""
+        if outage.is_in_review:
             return
-        answers = dict(filter(None, (each.lost_answer for each in short)))
-        if await self._any_answers(answers):
+        outage.is_in_review, reach, askable = True, outage.reach, self._askable(outage)
+        is_loss, link = reach.is_lost(seen), self._failures.that_stops(seen)
+        count = BEHIND_A_LINK if link else PREFIXES
+        survey = await reach.survey(flow_hop, [*askable.values(), *reach.witnesses], count)
+        # The survey takes a while, and must not mix two states.
+        edges = {flow_hop: is_loss} | {each.flow_hop: False for each in survey.whole[:1]}
+        after = await self._asker.traces(edges)
+        outage.is_in_review = False
+        tried = {each.flow_hop: each in survey.lost for each in survey.lost + survey.whole}
+        was_lost = flow_hop in askable.values() or (
+            self.covers(flow_hop) and flow_hop not in reach.whole
+        )
+        is_news = tried.get(flow_hop) is is_loss and is_loss != was_lost
+        if not is_news or {each.flow_hop: reach.is_lost(each) for each in after} != edges:
             return
-        event = replace(self._event(short, courses, times), witnesses=baseline.witnesses(answers))
-        if link:  # all origins behind it make one event
+        # One flow alone may have met a rate limit. A link that drops only some has its own event.
+        if is_loss and (len(survey.lost) < 2 or (link and not survey.is_total)):
+            return
+        untried = [each for each in reach.lost if askable.get(each) not in tried]
+        was_total = outage.event and outage.event.state == ALL
+        is_over = (was_total or self._is_everyones(outage.event)) and not survey.lost
+        reach.adopt(survey, [] if is_over else untried)
+        if not reach.lost:
+            self._leave(outage, survey.whole[0], times)
+        elif survey.lost:
+            self._tell(outage, survey, times)
+
+    def _tell(self, outage: _Outage, survey: Survey, times: Times) -> None:
+        event, last = self._event(outage.reach, survey, times), outage.event
+        if last and last.state and not _is_shared(last):
+            event = replace(event, subject=last.subject)
+        else:
+            event = self._shared(event, survey) or event
+            if last and last.state and last.subject != event.subject:
+                self._leave(outage, (survey.whole or survey.lost)[0], times)
+        outage.event, members = event, self._members[event.subject]
+        if not (members and _is_shared(event)):
+            self._emit(event)
+        if outage not in members:
+            members.append(outage)
+
+    def _leave(self, outage: _Outage, course: Course, times: Times) -> None:
+        """Its subject closes with the last member, or with the link that cut them off."""
+        if not (event := outage.event) or outage not in self._members.get(event.subject, ()):
+            return
+        (members := self._members[event.subject]).remove(outage)
+        outage.event = course.sequel(event, Kind.REACHABLE, times, self._prober.now)
+        link = event.subject.removeprefix("reach past ")
+        if not members or (event.far and not self._failures.is_down(link)):
+            for other in self._members.pop(event.subject):
+                other.event, other.reach.lost = outage.event, []
+            self._emit(outage.event)
+
+    def _event(self, reach: Reach, survey: Survey, times: Times) -> Event:
+        baseline, first, touched = self._baseline, survey.lost[0], survey.touched
+        subject = f"reach {baseline.origin_name(first.flow_hop.prefix)}"
+        state, shown = ALL if survey.is_total else SOME, first.example()
+        has_one_stop = len({each.stop for each in survey.lost}) == 1
+        return replace(
+            first.event(Kind.UNREACHABLE, subject, state, times, self._prober.now, touched),
+            near=text(first.last) if first.last and has_one_stop else None,
+            asn=baseline.asn(first.flow_hop.prefix),
+            prefix=shown.prefix if touched.prefixes == 1 else None,
+            vantage=shown.vantage if touched.vantages == 1 < len(baseline.sender) else None,
+            witnesses=tuple(reach.witnesses[each] for each in reach.lost),
+        )
+
+    def _shared(self, event: Event, survey: Survey) -> Event | None:
+        """The same for all origins behind a failed link, or for many that a few vantages lack."""
+        if survey.is_total and (link := self._failures.that_stops(survey.lost[0])):
             shared = "near", "far", "asn", "prefix", *Touched._fields
             event = replace(event, **{name: getattr(link, name) for name in shared})
-            event = replace(event, subject=f"reach past {link.subject}")
-        known = self._open.get(event.subject)
-        if is_whole or (known or event).state == ALL:
-            self._within[baseline.origin.item(prefix)] = event.subject
-        if not known or (is_whole and known.state == SOME):
-            self._emit(event)
-            self.resume(event)
-
-    def _event(self, short: list[Course], tried: list[Course], times: Times) -> Event:
-        baseline, first, prefix = self._baseline, short[0], short[0].flow_hop.prefix
-        size = int(self._samples.sizes[self._samples.of_origin(prefix)].sum())
-        flow_hops, fleet = (
-            [[each.flow_hop for each in some] for some in (short, tried)],
-            len(baseline.sender),
+            return replace(event, subject=f"reach past {link.subject}")
+        place = event.vantage or event.near
+        others = (each[0].event for each in self._members.values())
+        alike = sum(
+            bool(it and it.state == SOME and place in (it.vantage, it.near)) for it in others
         )
-        touched = Touched(
-            max(size * fleet * len(short) // len(tried), 1),
-            scaled(fleet, flow_hops[0], flow_hops[1], "vantage"),
-            scaled(size, flow_hops[0], flow_hops[1], "prefix"),
-        )
-        subject, state = (
-            f"reach {baseline.origin_name(prefix)}",
-            ALL if 2 * len(short) > len(tried) else SOME,
-        )
-        event = first.event(Kind.UNREACHABLE, subject, state, times, self._prober.now, touched)
-        if first.last and len({each.stop for each in short}) == 1:
-            event = replace(event, near=text(first.last))
-            if state == SOME and first.stop != NONE:  # one event for all that this router drops
-                return replace(event, subject=f"reach past {text(baseline.address(first.stop))}")
-        if (
-            len({each.vantage for each in flow_hops[0]}) == 1 < fleet
-        ):  # one event for all its origins
-            vantage = baseline.map.vantages[first.flow_hop.vantage].name
-            return replace(event, subject=f"reach from {vantage}", vantage=vantage)
-        only = baseline.prefix_text(prefix) if touched.prefixes == 1 else None
-        return replace(event, asn=baseline.asn(prefix), prefix=only)
+        subject = f"reach {'from' if event.vantage else 'past'} {place}"
+        if place and event.state == SOME and (alike >= MANY or subject in self._members):
+            return replace(event, subject=subject, asn=None, prefix=None)
+        return None
 
-    async def _any_answers(self, answers: dict[FlowHop, Address]) -> bool:
-        results = await self._asker.results(answers.items())
-        return any(each and each.responder in answers.values() for each in results)
 
-    async def _await_return(self, event: Event, answers: dict[FlowHop, Address]) -> None:
-        """They may come back by another way."""
-        prober, asker, gone_at = self._prober, self._asker, event.confirmed
-        for flow_hop in cycle(answers):
-            await prober.sleep(LOOK_S)
-            seen_at, result = prober.now, await asker.result(flow_hop, answers[flow_hop])
-            if result and result.responder and await self._whole([flow_hop], answers):
-                await prober.sleep(STEADY_S)
-                if whole := await self._whole(asker.present(answers), answers):
-                    break
-            gone_at = seen_at
-        if self._open.get(event.subject) is not event:  # it has spread since
-            return
-        del self._open[event.subject]
-        self._within = {k: subject for k, subject in self._within.items() if subject in self._open}
-        self._emit(whole[0].sequel(event, Kind.REACHABLE, Times(gone_at, seen_at), prober.now))
-
-    async def _whole(
-        self, flow_hops: list[FlowHop], answers: dict[FlowHop, Address]
-    ) -> list[Course]:
-        """Those that get to the end, if most do. A newer map may have that end too early."""
-        courses = await self._asker.traces(flow_hops)
-        whole = [
-            it
-            for it in courses
-            if it.arrives or it.top >= it.flow_hop.hop or answers[it.flow_hop] in it.hops.values()
-            if not it.falls_short
-        ]
-        return whole if 2 * len(whole) > len(courses) else []
+def _is_shared(event: Event) -> bool:
+    return event.subject.startswith(("reach past ", "reach from "))

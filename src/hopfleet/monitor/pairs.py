@@ -1,170 +1,174 @@
-"""Watched pairs: a sentinel at every hop of the flow that the round traced."""
+"""Watched pairs: a sentinel at every hop of the flow that the round traced, and one past them."""
 
 import math
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from itertools import compress
 
 import numpy as np
 
-from hopfleet.core.addresses import Address, text
-from hopfleet.core.events import Event, Kind, Reading
-from hopfleet.core.probes import steady_flow
+from hopfleet.core.addresses import Address
+from hopfleet.core.events import Event, Reading
 from hopfleet.core.tasks import Turnstile
+from hopfleet.maps import index as ix
+from hopfleet.maps.arrays import NONE, find
 from hopfleet.monitor.asking import Asker
-from hopfleet.monitor.baseline import FLOW_HOP, Baseline, FlowHop, Hops
-from hopfleet.monitor.courses import written
-from hopfleet.monitor.locating import CONVERGENCE_S
+from hopfleet.monitor.baseline import FLOW_HOP, LOOP_HOPS, End, FlowHop
+from hopfleet.monitor.courses import Course, written
+from hopfleet.monitor.latencies import Latency, subject_of
 from hopfleet.monitor.sentinels import Gate, Sentinels
-from hopfleet.planner.probing import Unsent
+from hopfleet.monitor.wires import Wires
 
 PERIOD_S = 60.0
 MOST_TRACES = 32  # at once
-# A round trip has changed if the least of some repeats is off by both of these, twice.
-LEAST_MS, LEAST_PART, TIMINGS = 20.0, 0.2, 5
+FIRST_TIMED = 3  # pairs at once, while a new monitor learns their round trips
+
+_OPEN = NONE, ix.NO_ENDING  # the basis and ending of a trace that got to no end
 
 
-def mapped_pairs(baseline: Baseline) -> dict[FlowHop, Hops]:
-    """Each one's last hop, and its routers."""
-    pairs = {}
+@dataclass(frozen=True, eq=False)
+class Pair:
+    names: tuple[str, str]
+    mapped: Course  # as the round traced it
+    is_cut: bool  # it stopped in mid-path then
+
+    @property
+    def asked(self) -> list[tuple[FlowHop, Address, int]]:
+        """Its sentinels, as in the columns of `Sentinels`. The one that is timed comes last."""
+        it = self.mapped
+        hops = [(it.flow_hop.at(hop), address, NONE) for hop, address in it.hops.items()]
+        past = [(it.flow_hop.at(it.top + LOOP_HOPS), it.hops[it.top], int(it.end))] * (not it.loops)
+        return hops + past if it.arrives else past + hops
+
+
+def mapped_pairs(wires: Wires) -> list[Pair]:
+    baseline, pairs = wires.baseline, []
+    seen, ends = baseline.index.addresses.seen, baseline.index.watched_ends
+    table = baseline.index.prefixes
     for vantage, prefix in baseline.map.watched:
-        target = baseline.index.prefixes.address[prefix : prefix + 1].tobytes()
-        flow_hop = FlowHop(
-            vantage, prefix, int.from_bytes(target[14:]) << 16 | steady_flow(target), 1
-        )
-        seen = baseline.index.addresses.seen
+        flow_hop = baseline.own_flow(vantage, prefix).at(1)
         hops = {h: a for h, a in baseline.measured(flow_hop).items() if seen[baseline.id(a)]}
-        if hops and baseline.allows(np.array([flow_hop], FLOW_HOP))[0]:
-            pairs[flow_hop.at(max(hops))] = hops
+        is_allowed = baseline.allows(np.array([*map(flow_hop.at, hops)], FLOW_HOP))
+        if not (hops := dict(compress(hops.items(), is_allowed))):
+            continue
+        flow_hop, theirs = flow_hop.at(max(hops)), End(baseline.end[prefix])
+        if (end := baseline.measured_end(vantage, prefix)) is None:
+            end = End.DARK if theirs is End.REACHED else theirs
+        row = find(ends.key, ix.pair_key(np.array([prefix]), np.array([vantage])))[0]
+        if end is End.REACHED:
+            rtt_ms = float(ends.target_ms[row]) if NONE < row < len(ends.target_ms) else None
+        else:
+            rtt_ms = baseline.least_ms(flow_hop)
+        ending = end, end is End.NO_ROUTE, rtt_ms, baseline.finished
+        mapped = Course(wires, flow_hop, hops, baseline.listed(flow_hop), hops, *ending)
+        is_open = NONE < row < len(ends.basis) and (ends.basis[row], ends.ending[row]) == _OPEN
+        last = table.last_hop.item(prefix)
+        has_ended = last != NONE and table.vantage[prefix] != vantage and mapped.passes(last)
+        names = baseline.map.vantages[vantage].name, baseline.prefix_text(prefix)
+        pairs.append(Pair(names, mapped, bool(is_open and not (has_ended or mapped.arrives))))
     return pairs
 
 
 class Pairs:
+    """`is_lost` is `Outages.is_lost`."""
+
     def __init__(
         self,
         gate: Gate,
         asker: Asker,
-        mapped: dict[FlowHop, Hops],
+        pairs: list[Pair],
         emit: Callable[[Event], None],
-        suspect: Callable[[FlowHop, Address], None],
+        suspect: Callable[[FlowHop], None],
+        is_lost: Callable[[Course], bool],
     ) -> None:
         self._prober, self._baseline, self._asker = gate.prober, gate.baseline, asker
-        self._mapped, self._emit, self._suspect = mapped, emit, suspect
-        self.readings: dict[FlowHop, Reading] = {}  # that have not been taken
-        self._turnstile = Turnstile(gate.prober.tasks, MOST_TRACES)
-        self._straying: set[FlowHop] = set()  # these are traced, while their sentinels rest
-        self._timed: set[FlowHop] = set()
-        self._slow: dict[str, Event] = {}
-        self._ends = [end for end, hops in mapped.items() for _ in hops]  # by row
-        self._last_row = {end: row for row, end in enumerate(self._ends)}
-        self.sentinels = it = Sentinels(gate, "watch", len(self._ends), self._alarm)
-        it.flow_hop[:] = np.array(
-            [end.at(hop) for end, hops in mapped.items() for hop in hops], FLOW_HOP
-        )
-        addresses = np.array([each for hops in mapped.values() for each in hops.values()], "S16")
-        it.expected[:], it.period_s[:] = gate.baseline.map.address_ids(addresses), PERIOD_S
-        it.begin(np.arange(len(self._ends)))
+        self._suspect, self._is_lost = suspect, is_lost
+        self.readings: dict[Pair, Reading] = {}  # that have not been taken
+        self._turnstile = Turnstile(tasks := gate.prober.tasks, MOST_TRACES)
+        self._straying: set[Pair] = set()  # these are traced, while their sentinels rest
+        self._latencies = {
+            subject_of(*pair.names): Latency(gate.prober, asker, emit, pair.mapped)
+            for pair in pairs
+        }
+        self._pairs = [pair for pair in pairs for _ in pair.asked]  # by row
+        self._last_row = {pair: row for row, pair in enumerate(self._pairs)}
+        self.sentinels = it = Sentinels(gate, "watch", len(self._pairs), self._alarm)
+        for row, (flow_hop, address, end) in enumerate(
+            each for pair in pairs for each in pair.asked
+        ):
+            it.flow_hop[row], it.expected[row], it.end[row] = (
+                flow_hop,
+                gate.baseline.id(address),
+                end,
+            )
+        it.period_s[:] = PERIOD_S
+        it.begin(np.arange(len(self._pairs)))
+        self._began_at = gate.prober.now
+        for pair, row in self._last_row.items():  # a first reading waits for the first sentinel
+            it.due[self._first_row(pair)] = (self._began_at + it.due[row]) / 2
+        tasks.spawn(tasks.each(self._latencies.values(), Latency.time, FIRST_TIMED))
 
-    def resume(self, event: Event) -> None:
-        self._slow[event.subject] = event
+    def resume(self, story: Sequence[Event]) -> None:
+        if latency := self._latencies.get(story[-1].subject):
+            latency.resume(story, self._baseline.started)
 
     def tick(self) -> None:
         for row in self.sentinels.tick().tolist():
-            if self._last_row[end := self._ends[row]] == row and end not in self._straying:
-                reading = self._read(end, self._mapped[end], self.sentinels.rtt_ms.item(row))
-                subject = f"latency {reading.vantage} {reading.prefix}"
-                if end not in self._timed and _differ(self._usual_ms(end, subject), reading.rtt_ms):
-                    self._timed.add(end)
-                    self._prober.tasks.spawn(self._time(end, subject))
+            if self._last_row[pair := self._pairs[row]] == row and self._was_lost(pair):
+                self._alarm(row)
+            elif self._last_row[pair] == row and self._is_as_mapped(pair):
+                self._read(pair, pair.mapped, self.sentinels.rtt_ms.item(row), as_mapped=True)
 
-    def _read(
-        self, end: FlowHop, hops: Hops, rtt_ms: float | None, reached: bool = True
-    ) -> Reading:
-        baseline, as_mapped = self._baseline, hops is self._mapped[end]
-        pair = baseline.map.vantages[end.vantage].name, baseline.prefix_text(end.prefix)
-        self.readings[end] = Reading(
-            *pair, self._prober.now, reached, as_mapped, written(hops), rtt_ms
-        )
-        return self.readings[end]
+    def _first_row(self, pair: Pair) -> int:
+        return self._last_row[pair] + 1 - len(pair.asked)
+
+    def _was_lost(self, pair: Pair) -> bool:
+        """In the round. Then a silence may be its return, which only a trace can tell."""
+        return pair.is_cut or self._is_lost(pair.mapped)
+
+    def _is_as_mapped(self, pair: Pair) -> bool:
+        """Sentinels past a last hop that very many pairs share may take too long to wait for."""
+        is_seen = self.sentinels.normal_at.item(self._first_row(pair)) > 0
+        is_overdue = self._prober.now > self._began_at + 2 * PERIOD_S
+        return pair not in self._straying and (is_seen or is_overdue)
+
+    def _read(self, pair: Pair, course: Course, rtt_ms: float | None, as_mapped: bool) -> None:
+        is_cut = pair.is_cut and course.top <= pair.mapped.top and not course.arrives
+        reached = not (is_cut or self._is_lost(course))
+        hops = pair.mapped.hops if as_mapped else course.hops
+        now = self._prober.now
+        self.readings[pair] = Reading(*pair.names, now, reached, as_mapped, written(hops), rtt_ms)
+        if reached and hops and rtt_ms:
+            self._latencies[subject_of(*pair.names)].take(hops, course.arrives, rtt_ms)
 
     def _alarm(self, row: int) -> None:
-        if (end := self._ends[row]) not in self._straying:
-            self._straying.add(end)
-            self._prober.tasks.spawn(self._follow(end))
+        if (pair := self._pairs[row]) not in self._straying:
+            self._straying.add(pair)
+            self._prober.tasks.spawn(self._follow(pair))
 
-    async def _follow(self, end: FlowHop) -> None:
+    async def _follow(self, pair: Pair) -> None:
         """Trace it once a period, until it is as the map has it."""
-        rows = self._last_row[end] - np.arange(len(self._mapped[end]))
+        rows = self._last_row[pair] - np.arange(len(pair.asked))
         self.sentinels.due[rows] = math.inf
-        while await self._strays(end):
+        while await self._strays(pair):
             await self._prober.sleep(PERIOD_S)
-        self._straying.remove(end)
+        self._straying.remove(pair)
         self.sentinels.begin(rows)
         self.sentinels.due[rows] += PERIOD_S / 2
 
-    async def _strays(self, end: FlowHop) -> bool:
-        baseline, mapped = self._baseline, self._mapped[end]
+    async def _strays(self, pair: Pair) -> bool:
+        baseline, flow_hop = self._baseline, pair.mapped.flow_hop
         await self._turnstile.enter(0)
-        courses = await self._asker.traces([end])
+        courses = await self._asker.traces([flow_hop])
         self._turnstile.leave()
         if not courses:
             return True
         (course,) = courses
-        changed = [
-            h for h in course.differing if not baseline.wavers[baseline.id(course.before[h])]
-        ]
-        if not (course.falls_short or (changed and course.strange)):
-            self._read(end, mapped, course.rtt_ms)
-            return False
-        self._read(end, course.hops, course.rtt_ms, not course.falls_short)
-        hop = end.hop if course.falls_short else changed[-1]
-        self._suspect(end.at(hop), course.before[hop])
-        return True
-
-    def _usual_ms(self, end: FlowHop, subject: str) -> float:
-        known = self._slow.get(subject)
-        return known.rtt_after_ms or 0.0 if known else self._baseline.least_ms(end)
-
-    async def _time(self, end: FlowHop, subject: str) -> None:
-        seen_at, usual_ms = self._prober.now, self._usual_ms(end, subject)
-        if _differ(usual_ms, await self._least_ms(end)):
-            await self._prober.sleep(CONVERGENCE_S)
-            with suppress(Unsent):
-                course, now_ms = await self._asker.trace(end), await self._least_ms(end)
-                if _differ(usual_ms, now_ms) and not course.differing:
-                    example, is_back = (
-                        course.example(),
-                        not _differ(self._baseline.least_ms(end), now_ms),
-                    )
-                    self._slow[subject] = event = Event(
-                        kind=Kind.LATENCY,
-                        subject=subject,
-                        state="" if is_back else f"{now_ms:.0f} ms",
-                        last_normal=seen_at - PERIOD_S,
-                        first_seen=seen_at,
-                        confirmed=self._prober.now,
-                        far=text(self._mapped[end][end.hop]),
-                        asn=self._baseline.asn(end.prefix),
-                        prefix=example.prefix,
-                        vantage=example.vantage,
-                        paths=1,
-                        vantages=1,
-                        prefixes=1,
-                        example=example,
-                        rtt_before_ms=usual_ms,
-                        rtt_after_ms=now_ms,
-                    )
-                    self._emit(event)
-        self._timed.remove(end)
-
-    async def _least_ms(self, end: FlowHop) -> float | None:
-        """A second apart, so that one queue does not delay them all."""
-        last, times = self._mapped[end][end.hop], []
-        for _ in range(TIMINGS):
-            if (result := await self._asker.result(end, last)) and result.responder == last:
-                times.append(result.rtt_ms)
-            await self._prober.sleep(1.0)
-        return min(times) if 2 * len(times) > TIMINGS else None
-
-
-def _differ(usual_ms: float, now_ms: float | None) -> bool:
-    return now_ms is not None and abs(now_ms - usual_ms) > max(LEAST_MS, LEAST_PART * usual_ms)
+        is_changed = any(
+            not baseline.wavers[baseline.id(course.before[h])] for h in course.differing
+        )
+        is_moved = bool(course.strange) and (is_changed or course.top > pair.mapped.top)
+        self._read(pair, course, course.rtt_ms, as_mapped=not (is_moved or course.falls_short))
+        if is_moved or course.is_lost:
+            self._suspect(flow_hop)
+        return is_moved or course.is_lost or self._was_lost(pair)

@@ -1,21 +1,23 @@
-"""Routing classes that have taken another way, with no link to blame."""
+"""Origins whose flows have taken another way, with no link to blame."""
 
-from collections.abc import Callable, Collection
+import dataclasses
+from collections.abc import Callable, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
-from itertools import compress
+from itertools import compress, cycle
 
 from msgspec.structs import replace
 
-from hopfleet.core.addresses import Address, parse, text
+from hopfleet.core.addresses import Address, text
 from hopfleet.core.events import Event, Kind
 from hopfleet.maps.arrays import NONE
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import FlowHop
 from hopfleet.monitor.courses import Course, Times
-from hopfleet.monitor.failures import Failures
 from hopfleet.monitor.impact import Touched, scaled
+from hopfleet.monitor.links import Links
 from hopfleet.monitor.locating import CONVERGENCE_S
+from hopfleet.monitor.looks import Looks
+from hopfleet.monitor.panels import Panel
 from hopfleet.monitor.samples import Samples
 from hopfleet.monitor.sentinels import Gate
 from hopfleet.planner.probing import Unsent
@@ -24,127 +26,209 @@ from hopfleet.planner.probing import Unsent
 # first flow, and of each that bears it out.
 FIRST_REPEATS, REPEATS = 16, 6
 SAMPLED, TRACED = 16, 3  # flows toward its class, and as many toward its origin; of the changed
+VANTAGES, PREFIXES = 8, 16  # that show how much has moved
 SPREAD_PERIODS = 8  # in which every class that has changed shows that
-LOOK_S = 30.0  # between looks for a further change
 
 
-@dataclass(eq=False)
+@dataclasses.dataclass(eq=False)
 class _Reroute:
-    event: Event
-    classes: set[int]
     origin: int
+    panel: Panel
     known_since: float  # to this monitor
-    is_wide: bool = False  # other origins have moved with it
-
-    @property
-    def way(self) -> dict[int, Address]:
-        hops = self.event.example.after if self.event.example else ()
-        return {hop: parse(each) for hop, each in enumerate(hops, 1) if each}
+    event: Event | None = None  # its last
+    is_followed: bool = False  # or else the map has its ways, and the rovers watch them
+    is_in_review: bool = False
 
 
 class Reroutes:
-    """Their origins are added to `strayed`."""
+    """The origins that it follows are in `strayed`."""
 
     def __init__(
         self,
         gate: Gate,
         asker: Asker,
         samples: Samples,
-        failures: Failures,
+        links: Links,
         emit: Callable[[Event], None],
         strayed: set[int],
     ) -> None:
-        self._prober, self._baseline, self._random = gate.prober, gate.baseline, gate.random
-        self._asker, self._samples, self._failures, self._emit = asker, samples, failures, emit
-        self._strayed = strayed
-        self._open: dict[str, _Reroute] = {}
+        self._gate, self._prober, self._baseline = gate, gate.prober, gate.baseline
+        self._asker, self._samples, self._emit, self._strayed = asker, samples, emit, strayed
+        self._links, self._failures = links, links.failures
+        self._known: dict[int, _Reroute] = {}  # by origin
 
-    def resume(self, event: Event) -> None:
-        """A newer map may have the new way, and then there is nothing left to follow."""
-        baseline = self._baseline
-        if not (answers := baseline.flow_hops_for(event.witnesses)):
-            return
-        flow_hop, old = next(iter(answers.items()))
-        is_of_this_map = event.map in (0, baseline.map.manifest.version)
-        if is_of_this_map or baseline.id(parse(event.far or "::")) not in baseline.listed(flow_hop):
-            origin = baseline.origin.item(flow_hop.prefix)
-            reroute = _Reroute(event, self._classes(answers), origin, self._prober.now)
-            self._open[event.subject] = reroute
-            self._strayed.add(reroute.origin)
-            self._prober.tasks.spawn(self._follow(reroute, flow_hop, old))
+    def resume(self, story: Sequence[Event]) -> None:
+        baseline, event = self._baseline, story[-1]
+        (panel := Panel(baseline)).resume(event)
+        if panel.ways:
+            origin = baseline.origin.item(next(iter(panel.ways)).prefix)
+            self._known[origin] = reroute = _Reroute(origin, panel, self._prober.now, event)
+            if event.confirmed > baseline.started:
+                self._begin(reroute, is_mapped=story[0].last_normal <= baseline.finished)
 
-    def is_news(self, course: Course) -> bool:
+    def is_news(self, course: Course, is_watched: bool) -> bool:
         """Whether it has left its pair's branches, other than as an event has said."""
-        if not (course.strange and course.differing) or self._failures.takes_new_link(course):
+        if not (course.differing and self._failures.unexplained(course)):
             return False
-        origin, classes = (
-            self._baseline.origin[course.flow_hop.prefix],
-            self._classes([course.flow_hop]),
+        flow_hop, classes = course.flow_hop, self._baseline.routing_class
+        known = self._known.get(self._baseline.origin.item(flow_hop.prefix))
+        if not (known and known.is_followed and (event := known.event)):
+            return True
+        ways = known.panel.ways
+        vantages, prefixes = ({each[n] for each in ways} for n in (0, 1))
+        is_covered = (flow_hop.vantage in vantages or event.vantages > len(vantages)) and (
+            classes[flow_hop.prefix] in classes[[*prefixes]] or event.prefixes > len(prefixes)
         )
-        for known in self._open.values():
-            spreads_until = known.known_since + SPREAD_PERIODS * self._samples.period_s
-            if known.origin == origin and self._prober.now < spreads_until:
-                known.classes |= classes
-            if classes <= known.classes:
-                return False
-        return True
+        is_timely = self._prober.now < known.known_since + SPREAD_PERIODS * self._samples.period_s
+        is_alike = any(
+            it in way.values() for it in course.strange.values() for way in ways.values()
+        )
+        is_part = is_covered or (is_timely and is_alike)
+        if is_part and (is_watched or not is_covered) and flow_hop.at(1) not in ways:
+            known.panel.move([course])
+        return not is_part
 
     async def confirm(self, first: Course, times: Times, is_watched: bool) -> None:
-        flow_hop = first.flow_hop.at(hop := first.differing[-1])
+        flow_hop, failures = first.flow_hop.at(hop := first.differing[-1]), self._failures
         if not await self._new_answer(flow_hop, first.before[hop], FIRST_REPEATS):
             return
-        drawn = self._samples.around(flow_hop.prefix, SAMPLED, self._random)
+        drawn = self._samples.around(flow_hop.prefix, SAMPLED, self._gate.random)
         asked = [it for it in self._asker.present(drawn) if it[:3] != flow_hop[:3]]
-        asked = [it for it in asked if not self._is_diverted(it, times.first_seen)]
         asks = (self._new_answer(each, drawn[each], REPEATS) for each in asked)
         changed = list(compress(asked, await self._prober.tasks.gather(asks)))
-        others = [each for each in await self._asker.traces(changed[:TRACED]) if each.strange]
-        is_confirmed = others or is_watched or await self._ends_elsewhere(first)
-        if not is_confirmed or self._is_diverted(flow_hop, times.first_seen):
+        others = [*filter(failures.unexplained, await self._asker.traces(changed[:TRACED]))]
+        if not (others or is_watched or await self._ends_elsewhere(first)):
             return
         # The map may lack the branch by which one vantage crossed a failed link.
-        if all(
-            it.flow_hop.vantage == flow_hop.vantage for it in others
-        ) and self._failures.is_beside(first):
+        is_alone = all(each.flow_hop.vantage == flow_hop.vantage for each in others)
+        if is_alone and failures.is_beside(first):
             return
-        answers = {flow_hop: first.before[hop]} | {each: drawn[each] for each in changed}
-        shared = [
-            h for h, a in first.strange.items() if all(a in it.hops.values() for it in others)
-        ]
-        for known in self._open.values():  # one router may have turned many origins' paths
-            looked_s = SPREAD_PERIODS * self._samples.period_s * (known.event.id > 0)  # inherited
-            is_timely = known.is_wide or times.first_seen < known.known_since + looked_s
-            if is_timely and known.event.far in [text(first.hops[each]) for each in shared]:
-                known.classes, known.is_wide = known.classes | self._classes(answers), True
-                return
-        alike = [each for each in asked if drawn[each] in answers.values()]
-        event = replace(
-            self._event(
-                first, times, [flow_hop, *alike], [flow_hop, *changed] if others else [flow_hop]
-            ),
-            witnesses=self._baseline.witnesses(answers),
+        origin = self._baseline.origin.item(flow_hop.prefix)
+        moved, touched = await self._survey(origin, [first, *others])
+        reroute = self._known.get(origin) or _Reroute(origin, Panel(self._baseline), 0.0)
+        if reroute.event:  # it may be a change of those that had moved before
+            await self._review(reroute, times)
+        still = await self._asker.traces([flow_hop])
+        if still and not still[0].has_left(first.strange) and self.is_news(first, is_watched):
+            self._known[origin] = reroute
+            reroute.panel.move(moved)
+            self._tell(reroute, first, min(failures.unexplained(first)), times, touched)
+
+    async def _survey(self, origin: int, seen: list[Course]) -> tuple[list[Course], Touched]:
+        """These, and those of a fair sample that have moved with them."""
+        baseline, samples, asker = self._baseline, self._samples, self._asker
+        new = {each.hops[hop] for each in seen for hop in self._failures.unexplained(each)}
+
+        async def moved_among(flow_hops: list[FlowHop]) -> list[Course]:
+            courses = await asker.traces(asker.present(flow_hops))
+            return [it for it in courses if not (new.isdisjoint(it.strange.values()) or it.is_lost)]
+
+        vantages = samples.vantages(origin, asker.senders, VANTAGES)
+        prefix, prefixes = seen[0].flow_hop.prefix, samples.prefixes(origin, PREFIXES)
+        moved = seen + await moved_among([baseline.own_flow(each, prefix) for each in vantages])
+        senders = sorted(
+            {each.flow_hop.vantage for each in moved if each.flow_hop.prefix == prefix}
         )
-        self._emit(event := _parting(event, first, min(shared or first.strange), hop))
-        self.resume(event)
+        moved += await moved_among([*map(baseline.own_flow, cycle(senders), prefixes)])
+        counts = (
+            scaled(len(baseline.sender), {each.flow_hop.vantage for each in moved}, {*vantages}),
+            scaled(samples.size(origin), {each.flow_hop.prefix for each in moved}, {*prefixes}),
+        )
+        return moved, Touched(counts[0] * counts[1], *counts)
 
-    def _event(
-        self, first: Course, times: Times, asked: list[FlowHop], changed: list[FlowHop]
-    ) -> Event:
-        baseline, prefix, samples = self._baseline, first.flow_hop.prefix, self._samples
-        rows = samples.classes.searchsorted([*self._classes(changed)])
-        prefixes = int(samples.sizes[rows].sum()) if len(changed) > 1 else 1
-        vantages = scaled(len(baseline.sender), changed, asked, "vantage")
+    def _tell(
+        self, reroute: _Reroute, shown: Course, parts: int, times: Times, touched: Touched
+    ) -> None:
+        """Its place is the first hop that is new, and the router before that."""
+        baseline, last, prefix = self._baseline, reroute.event, shown.flow_hop.prefix
+        while parts - 1 in shown.has_left(shown.before):
+            parts -= 1
+        new = (hop for hop, it in shown.hops.items() if it not in shown.before.values())
+        parts = next((hop for hop in new if hop >= parts), parts)
+        before, far = [it for hop, it in shown.hops.items() if hop < parts], text(shown.hops[parts])
         subject = f"route {baseline.prefix_text(baseline.routing_class.item(prefix))}"
-        touched = Touched(vantages * prefixes, vantages, prefixes)
-        event = first.event(Kind.REROUTED, subject, "", times, self._prober.now, touched)
-        only = baseline.prefix_text(prefix) if prefixes == 1 else None
-        return replace(event, asn=baseline.asn(prefix), prefix=only)
+        state, example = f"by {far}" if reroute.panel.has_moved else "", shown.example()
+        reroute.known_since = now = self._prober.now
+        reroute.event = replace(
+            shown.event(
+                Kind.REROUTED, last.subject if last else subject, state, times, now, touched
+            ),
+            near=text(before[-1]) if before else None,
+            far=far,
+            asn=baseline.asn(prefix),
+            prefix=example.prefix if touched.prefixes == 1 else None,
+            vantage=example.vantage if touched.vantages == 1 < len(baseline.sender) else None,
+            witnesses=reroute.panel.witnesses(),
+        )
+        self._emit(reroute.event)
+        if not reroute.is_followed:
+            self._begin(reroute, is_mapped=last is not None)
 
-    def _classes(self, flow_hops: Collection[FlowHop]) -> set[int]:
-        return {self._baseline.routing_class.item(each.prefix) for each in flow_hops}
+    def _begin(self, reroute: _Reroute, is_mapped: bool) -> None:
+        reroute.is_followed = True
+        self._strayed.add(reroute.origin)
+        self._prober.tasks.spawn(self._follow(reroute, is_mapped))
 
-    def _is_diverted(self, flow_hop: FlowHop, since: float) -> bool:
-        return self._failures.across(self._baseline.listed(flow_hop), since) is not None
+    async def _follow(self, reroute: _Reroute, is_mapped: bool) -> None:
+        """Report each further change of its flows, until they are as the map has them."""
+        panel, looks = reroute.panel, Looks(self._gate, self._asker, self._strayed.__len__)
+        while panel.has_moved or is_mapped:
+            await looks.wait()
+            courses = [each for each in await looks.at(panel.ways) if each.flow_hop in panel.ways]
+            if first := next(filter(panel.left, courses), None):
+                times = Times(panel.steady_at[first.flow_hop], first.time)
+                passed = {*map(self._baseline.id, panel.ways[first.flow_hop].values())} - {NONE}
+                with self._asker.inquiry():
+                    await self._links.account_for(passed, first.time)
+                    await self._prober.until(first.time + CONVERGENCE_S)
+                    await self._review(reroute, times)
+            else:
+                for course in courses:
+                    if not course.is_lost:
+                        panel.keep(course)
+        reroute.is_followed = False
+        if self._known.get(reroute.origin) is reroute:
+            del self._known[reroute.origin]
+            self._strayed.discard(reroute.origin)
+
+    async def _review(self, reroute: _Reroute, times: Times) -> None:
+        """Trace all its flows, and report it if some have changed."""
+        panel, event = reroute.panel, reroute.event
+        if reroute.is_in_review or not event:
+            return
+        reroute.is_in_review = True
+        courses = await self._asker.traces(self._asker.present(panel.ways))
+        changed = [
+            dataclasses.replace(each, before=panel.ways[each.flow_hop])
+            for each in filter(panel.left, courses)
+        ]
+        hops = [(each, min(panel.left(each))) for each in changed]
+        asks = (
+            self._new_answer(it.flow_hop.at(h), it.before[h], FIRST_REPEATS) for it, h in hops[:2]
+        )
+        is_steady = any(await self._prober.tasks.gather(asks))
+        reroute.is_in_review = False
+        if not is_steady:
+            return
+        if panel.is_return(changed):
+            panel.take_back(changed)
+        else:
+            since, is_diverted = panel.steady_at, self._failures.has_diverted
+            diverted = [each for each in changed if is_diverted(each, since[each.flow_hop])]
+            panel.move(changed := [each for each in changed if each not in diverted])
+            for each in diverted:
+                panel.keep(each)
+        if not changed:
+            return
+        # What became of the flows of absent agents, nobody knows.
+        panel.drop(panel.ways.keys() - {each.flow_hop for each in courses if not each.is_lost})
+        counts = [
+            scaled(total, *({each.flow_hop[n] for each in some} for some in (changed, courses)))
+            for n, total in enumerate([event.vantages, event.prefixes])
+        ]
+        shown = max(changed, key=lambda each: len(each.before))
+        touched = Touched(counts[0] * counts[1], *counts)
+        self._tell(reroute, shown, min(shown.has_left(shown.before)), times, touched)
 
     async def _new_answer(self, flow_hop: FlowHop, old: Address, repeats: int) -> Address | None:
         """The one that it steadily gets in place of the old."""
@@ -161,39 +245,3 @@ class Reroutes:
         old = self._baseline.index.prefixes.last_hop.item(course.flow_hop.prefix)
         others = await self._asker.traces(self._asker.from_elsewhere(course.flow_hop, 2))
         return bool(others) and not any(it.meets(old) or it.falls_short for it in [course, *others])
-
-    async def _follow(self, reroute: _Reroute, flow_hop: FlowHop, mapped: Address) -> None:
-        """Report each further change of its first flow, until that is as the map has it."""
-        prober, steady_at = self._prober, reroute.event.confirmed
-        while reroute.event.state:
-            await prober.sleep(LOOK_S)
-            seen_at, event, way = prober.now, reroute.event, reroute.way
-            if not await self._new_answer(flow_hop, last := way.get(flow_hop.hop, mapped), REPEATS):
-                steady_at = seen_at
-                continue
-            await prober.sleep(CONVERGENCE_S)
-            new = await self._new_answer(flow_hop, last, FIRST_REPEATS)
-            for course in await self._asker.traces([flow_hop] if new else []):
-                passed = {*map(self._baseline.id, way.values())} - {NONE}
-                if course.falls_short or course.hops.get(flow_hop.hop) != new:
-                    break
-                sequel = course.sequel(event, Kind.REROUTED, Times(steady_at, seen_at), prober.now)
-                parts = min(
-                    h for h, a in course.hops.items() if way.get(h, a) != a or h == flow_hop.hop
-                )
-                reroute.event = _parting(
-                    replace(sequel, witnesses=event.witnesses), course, parts, flow_hop.hop
-                )
-                if new == mapped:
-                    reroute.event = replace(reroute.event, state="", witnesses=())
-                if new == mapped or not self._failures.across(passed, steady_at):
-                    self._emit(reroute.event)
-        self._open.pop(reroute.event.subject, None)
-        self._strayed &= {each.origin for each in self._open.values()}
-
-
-def _parting(event: Event, course: Course, parts: int, watched: int) -> Event:
-    """Its place is the first hop that is new, and the router before that."""
-    before = [address for hop, address in course.hops.items() if hop < parts]
-    near, far = text(before[-1]) if before else None, text(course.hops[parts])
-    return replace(event, near=near, far=far, state=f"by {text(course.hops[watched])}")

@@ -1,65 +1,136 @@
-"""The watch for a failed link's return."""
+"""The watch over a link that has no sentinel: one that is down, or that the map lacks."""
 
-from itertools import count
+from collections.abc import Callable
+from itertools import count, cycle, islice
 from typing import TypeAlias
 
 from hopfleet.core.addresses import Address
-from hopfleet.core.events import Event, Kind
 from hopfleet.monitor.asking import Asker
-from hopfleet.monitor.baseline import FlowHop
-from hopfleet.monitor.courses import Times
+from hopfleet.monitor.baseline import Baseline, FlowHop
+from hopfleet.monitor.courses import Course, Times
+from hopfleet.monitor.crossings import FLOWS_AT_ONCE, MOST_FLOWS
 from hopfleet.planner.probing import Prober
 
 # Between two looks at the link: at first, at most, and as a part of its time down.
-FIRST_LOOK_S, LAST_LOOK_S, LOOK_PART = 3.0, 20.0, 0.02
+FIRST_LOOK_S, LAST_LOOK_S, LOOK_PART = 3.0, 15.0, 0.02
 TRACE_S = 40.0  # between those that trace a whole flow
+NEW_FLOW_S = 1.0  # between new flows, which find it if a balancer has dealt the old ones out anew
 
-Answers: TypeAlias = dict[
-    FlowHop, Address
-]  # that one flow gets while it is up; the far end's first
+# Those that one flow gets while the link is up; the far end's first.
+Answers: TypeAlias = dict[FlowHop, Address]
 
 
 class Vigil:
-    """The link must stay up for `hold_s`."""
+    """`flows` has the one that last crossed the link first."""
 
-    def __init__(self, prober: Prober, asker: Asker, flows: list[Answers], hold_s: float) -> None:
-        self._prober, self._asker, self._flows, self._hold_s = prober, asker, flows, hold_s
+    def __init__(
+        self, prober: Prober, asker: Asker, baseline: Baseline, flows: list[Answers]
+    ) -> None:
+        self._prober, self._asker, self._baseline, self.flows = prober, asker, baseline, flows
+        self._given = flows
 
-    async def keep(self, event: Event) -> Event:
-        """Return the event that ends it."""
+    async def await_return(self, since: float, hold_s: float) -> tuple[Course, Times]:
+        """The link must stay up for `hold_s`."""
         prober, turns = self._prober, count()
-        down_at = traced_at = event.confirmed
+        down_at = traced_at = since
         while True:
-            look_s = FIRST_LOOK_S + LOOK_PART * (down_at - event.confirmed)
-            await prober.sleep(min(look_s, LAST_LOOK_S))
-            if not (flows := list(filter(self._asker.present, self._flows))):
+            look_s = min(FIRST_LOOK_S + LOOK_PART * (down_at - since), LAST_LOOK_S)
+            await prober.sleep(look_s)
+            turn, present, began = next(turns), self._present(), prober.now
+            flows = [present[turn % len(present)]] if present else []
+            heard = [self._asker.answers.get(_far(each)) for each in flows]
+            is_up = await self._find(flows + self._others(flows, round(look_s / NEW_FLOW_S)))
+            has_moved = heard != [self._asker.answers.get(_far(each)) for each in flows]
+            if not is_up and ((has_moved and all(heard)) or began > traced_at + TRACE_S):
+                traced_at, is_up = (
+                    began,
+                    await self._find(await self._traced(flows or self.flows[:1])),
+                )
+            if is_up:
+                seen_at = prober.now
+                is_up = await self._stays_up(hold_s)
+                if is_up and (shown := await self._asker.traces([_far(self.flows[0])])):
+                    return shown[0], Times(down_at, seen_at)
+            down_at = began
+
+    async def await_relapse(self, shows_it: Callable[[Course], bool]) -> tuple[Course, Times]:
+        """No flow crosses it, and one that did `shows_it` to be the link's own doing."""
+        prober, asker, up_at = self._prober, self._asker, 0.0
+        while True:
+            await prober.sleep(LAST_LOOK_S)
+            began = prober.now
+            if await self._find(self._present()[:1]):
+                up_at = began
                 continue
-            flow, seen_at = flows[next(turns) % len(flows)], prober.now
-            if seen_at > traced_at + TRACE_S:
-                traced_at, flow = seen_at, await self._shifted(flow)
-            is_up = await self._stays_up(flow)
-            if is_up and (shown := await self._asker.traces([next(iter(flows[0]))])):
-                return shown[0].sequel(event, Kind.LINK_UP, Times(down_at, seen_at), prober.now)
-            down_at = seen_at
+            seen_at, flows = prober.now, self._present()
+            if await self._find(flows) or await self._find(await self._traced(self.flows[:1])):
+                continue
+            courses = await asker.traces(map(_far, flows[:2]))
+            heard = await asker.without_outages(courses, are_lost=True)
+            # A silence in the far end's place may be its rate limit.
+            shown = [it for it in heard if it.flow_hop.hop in it.hops or it.top < it.flow_hop.hop]
+            if any(map(shows_it, shown)) and not await self._is_crossed():
+                for course in filter(shows_it, await asker.traces(it.flow_hop for it in shown)):
+                    return course, Times(up_at, seen_at)
 
-    async def _shifted(self, flow: Answers) -> Answers:
-        """Another change may have moved the link nearer or further meanwhile."""
-        flow_hop, far = next(iter(flow.items()))
-        courses = await self._asker.traces([flow_hop])
-        shifts = (hop - flow_hop.hop for it in courses for hop, a in it.hops.items() if a == far)
-        shift = next(shifts, 0)
-        return {each.at(each.hop + shift): address for each, address in flow.items()}
+    def _present(self) -> list[Answers]:
+        return list(filter(self._asker.present, self.flows))
 
-    async def _stays_up(self, flow: Answers) -> bool:
-        until = self._prober.now + self._hold_s
-        if not await self._is_as_before(flow):
-            return False
-        while await self._is_as_before(flow) or await self._is_as_before(flow):
+    def _others(self, flows: list[Answers], count: int) -> list[Answers]:
+        """New flows of the same pairs."""
+        other = self._baseline.flows.other
+        return [_moved(each, other(_far(each))) for each in islice(cycle(flows), count)]
+
+    async def _traced(self, flows: list[Answers]) -> list[Answers]:
+        """Another change may have moved the link nearer or further, or to other vantages' ways."""
+        found = []
+        for flow in flows:
+            flow_hops = [_far(flow), *self._asker.from_elsewhere(_far(flow), 1)]
+            for it in await self._asker.traces(self._asker.present(flow_hops)):
+                hops = (hop for hop, address in it.hops.items() if address == flow[_far(flow)])
+                found += [_moved(flow, it.flow_hop.at(hop)) for hop in hops]
+        return [flow for flow in found if all(each.hop > 0 for each in flow)]
+
+    async def _stays_up(self, hold_s: float) -> bool:
+        until = self._prober.now + hold_s
+        while await self._find(self.flows[:1]) or await self._find(self._present()):
             if self._prober.now >= until:
                 return True
             await self._prober.sleep(FIRST_LOOK_S)
         return False
 
-    async def _is_as_before(self, flow: Answers) -> bool:
-        results = await self._asker.results(flow.items())
-        return [each and each.responder for each in results] == [*flow.values()]
+    async def _is_crossed(self) -> bool:
+        for _ in range(MOST_FLOWS // FLOWS_AT_ONCE // 2):
+            if await self._find(self._others(self._present(), FLOWS_AT_ONCE)):
+                return True
+        return await self._find(self._present())
+
+    async def _find(self, flows: list[Answers]) -> bool:
+        """Whether any of these crosses it."""
+        verdicts = await self._prober.tasks.gather(map(self._crosses, flows))
+        if any(verdicts):
+            found = flows[verdicts.index(True)]
+            self.flows = [
+                found,
+                *(each for each in self._given if _far(each)[:3] != _far(found)[:3]),
+            ]
+        return any(verdicts)
+
+    async def _crosses(self, flow: Answers) -> bool:
+        """Its near router may answer from any of its addresses."""
+        baseline = self._baseline
+        for flow_hop, expected in flow.items():
+            result = await self._asker.result(flow_hop, expected)
+            heard = result.responder if result else None
+            is_alias = baseline.routers([heard]) & baseline.routers([expected])
+            if heard != expected and (flow_hop == _far(flow) or not is_alias):
+                return False
+        return True
+
+
+def _far(flow: Answers) -> FlowHop:
+    return next(iter(flow))
+
+
+def _moved(flow: Answers, far: FlowHop) -> Answers:
+    return {far.at(far.hop + each.hop - _far(flow).hop): it for each, it in flow.items()}

@@ -44,16 +44,18 @@ class Routes:
         if len(normal := self.sentinels.tick()):
             self._move(normal)
 
-    def suspect(self, flow_hop: FlowHop, expected: Address, is_watched: bool = False) -> None:
-        """Look into a flow that no longer gets the expected answer."""
+    def suspect(
+        self, flow_hop: FlowHop, expected: Address | None = None, is_watched: bool = False
+    ) -> None:
+        """Look into a flow that no longer gets the expected answer, or ends as it did."""
         group = self._gate.baseline.routing_class.item(flow_hop.prefix)
 
         async def inquire() -> None:
-            with suppress(Unsent):
+            with suppress(Unsent), self._asker.inquiry():
                 await self._inquire(flow_hop, expected, is_watched)
             self._examined.remove(group)
 
-        if group not in self._examined and not self._outages.covers(flow_hop.prefix):
+        if group not in self._examined and not self._outages.covers(flow_hop):
             self._examined.add(group)
             self._prober.tasks.spawn(inquire())
 
@@ -75,39 +77,37 @@ class Routes:
         self._move(np.array([row]))
         sentinels.resume(row)
 
-    async def _inquire(self, flow_hop: FlowHop, expected: Address, is_watched: bool) -> None:
+    async def _inquire(self, flow_hop: FlowHop, expected: Address | None, is_watched: bool) -> None:
         seen_at, origin = self._prober.now, self._gate.baseline.origin.item(flow_hop.prefix)
-        if not (course := await self._changed(flow_hop, expected, seen_at)) or origin in self._held:
+        first = await self._changed(flow_hop, expected, is_watched)
+        if not first or origin in self._held:
             return
         self._held.add(origin)
         try:
-            losses = await self._links.sweep(course.wires.on(course.listed), seen_at, in_turn=True)
-            await self._prober.until(seen_at + CONVERGENCE_S)
-            for explained in filter(None, [each.explained for each in losses]):
-                await explained
-            if not (course := await self._changed(flow_hop, expected, seen_at)):
-                return
-            times = Times(max([each.last_normal for each in losses], default=0.0), seen_at)
-            if course.falls_short:
-                failure = self._links.failures.across(course.listed, seen_at)
-                await self._outages.confirm(
-                    course, times, failure.event if failure and failure.is_cut else None
-                )
-            else:
+            losses = await self._links.account_for(first.listed, seen_at)
+            await self._prober.until(first.time + CONVERGENCE_S)
+            course = await self._changed(flow_hop, expected, is_watched)
+            times = Times(max([each.last_normal for each in losses], default=0.0), first.time)
+            if course and not course.is_lost:
                 await self._reroutes.confirm(course, times, is_watched)
+            elif course and first.is_lost:
+                await self._outages.confirm(course, times)
         finally:
             self._held.remove(origin)
 
-    async def _changed(self, flow_hop: FlowHop, expected: Address, seen_at: float) -> Course | None:
+    async def _changed(
+        self, flow_hop: FlowHop, expected: Address | None, is_watched: bool
+    ) -> Course | None:
         """Its course, if that has changed in a way that is not known yet."""
         await self._turnstile.enter(0)
         try:
-            failure = self._links.failures.across(self._gate.baseline.listed(flow_hop), seen_at)
-            is_spared = failure and len(self._examined) > MOST_INQUIRIES  # as likely explained
-            if is_spared or expected in await self._asker.repeat(flow_hop, expected, 2):
+            if len(self._examined) > MOST_INQUIRIES and not is_watched:
+                path = self._gate.baseline.listed(flow_hop)
+                if self._links.failures.across(path, self._prober.now):  # likely explained
+                    return None
+            if expected and expected in await self._asker.repeat(flow_hop, expected, 2):
                 return None
             course = await self._asker.trace(flow_hop)
         finally:
             self._turnstile.leave()
-        is_news = course.falls_short or (not failure and self._reroutes.is_news(course))
-        return course if is_news else None
+        return course if course.is_lost or self._reroutes.is_news(course, is_watched) else None

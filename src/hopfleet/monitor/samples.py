@@ -1,11 +1,14 @@
-"""Random replies of the last round, by routing class or by origin."""
+"""Samples of the last round's replies, prefixes and vantages, by routing class or by origin."""
+
+from collections.abc import Sequence
 
 import numpy as np
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.probes import Outcome
-from hopfleet.maps.arrays import NONE, Array, search
-from hopfleet.monitor.baseline import FLOW_HOP, Baseline, FlowHop, flow_hops_in
+from hopfleet.maps.arrays import NONE, Array, hashed, octets, search
+from hopfleet.maps.labels import is_traced
+from hopfleet.monitor.baseline import FLOW_HOP, Baseline, FlowHop, flow_hop_array, flow_hops_in
 
 LEAST_PERIOD_S, MOST_PER_S = 15.0, 600  # between those of one class, and for all classes
 DRAWS = 4  # for one that can be sent again
@@ -20,6 +23,32 @@ class Samples:
             ordered, return_index=True, return_counts=True
         )
         self.period_s = max(LEAST_PERIOD_S, len(self.classes) / MOST_PER_S)
+        # The prefixes whose ends are watched. Those of one origin are shuffled.
+        table, every = baseline.index.prefixes, np.arange(len(baseline.origin))
+        hosts = octets(table.address).view(">u2")[:, 7].astype(np.uint32)
+        anyone = np.full(len(every), baseline.sender.argmax())
+        self.has_end = is_traced(table.ending) & (table.last_hop != NONE)
+        self.has_end &= baseline.allows(flow_hop_array(anyone, every, hosts << 16, table.hop))
+        ended = np.flatnonzero(self.has_end)
+        self._ended = ended[np.lexsort((hashed(ended, ended), baseline.origin[ended]))]
+        self._origins = baseline.origin[self._ended]
+
+    def prefixes(self, origin: int, count: int) -> list[int]:
+        """A fair sample, and the same each time."""
+        start, stop = self._origins.searchsorted([origin, origin + 1])
+        sample: list[int] = self._ended[start:stop][:count].tolist()
+        return sample
+
+    def vantages(self, origin: int, senders: Sequence[int], count: int) -> list[int]:
+        """The same, of those among these of the job's."""
+        present = np.flatnonzero(np.isin(self._baseline.sender, senders))
+        order = hashed(present, np.full(len(present), origin)).argsort()
+        sample: list[int] = present[order][:count].tolist()
+        return sample
+
+    def size(self, origin: int) -> int:
+        """Its prefixes."""
+        return int(np.count_nonzero(self._baseline.origin == origin))
 
     def draw(self, rows: Array, random: np.random.Generator) -> tuple[Array, Array]:
         """For each of these rows of `classes`, a flow hop and who answered there, or NONE.

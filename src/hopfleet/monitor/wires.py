@@ -78,13 +78,32 @@ class Wires:
         """Whether the map has a link with these very addresses."""
         return far in ix.partners(self._next, near)
 
+    def are_mates(self, one: Address, other: Address) -> bool:
+        """Whether they are the two ends of one link. Members of a LAN look alike, but it has more
+        than two, or they follow one router."""
+        if one == other or not share_a_link(one, other):
+            return False
+        baseline = self.baseline
+        at = int(baseline.index.addresses.address.searchsorted(one))
+        around = map(baseline.address, range(max(at - 2, 0), min(at + 3, len(baseline.router))))
+        members = {one, other, *(each for each in around if share_a_link(one, each))}
+        is_in_one_126 = int.from_bytes(one) >> 2 == int.from_bytes(other) >> 2
+        ours, theirs = (
+            {
+                baseline.router.item(self.near[wire])
+                for wire in (self.into(id) if id != NONE else ())
+            }
+            for id in map(baseline.id, (one, other))
+        )
+        return (len(members) == 2 or is_in_one_126) and ours.isdisjoint(theirs)
+
     def back(self, near: int, far: int) -> list[int]:
         """The wires of a link's other direction. A subnet tells parallel links apart."""
         if NONE in (near, far):
             return []
         address, identity = self.baseline.address, self.baseline.identity
         beside = [id for id in (far - 1, far + 1) if 0 <= id < len(identity) and self.into(id)]
-        mates = [id for id in beside if share_a_link(address(id), address(far))]
+        mates = [id for id in beside if self.are_mates(address(id), address(far))]
         returning = [id for id in self.after(far) if identity[id] == identity[near]]
         into = (wire for id in mates or returning[: len(returning) == 1] for wire in self.into(id))
         return [it for it in into if mates or identity[self.near[it]] == identity[far]]

@@ -1,0 +1,18 @@
+# An open outage was miscounted, never ended, or hid the next
+
+An independent test of monitoring found it.
+
+## How it showed
+One withdrawn prefix of 20 was called the whole origin, whose real outage then gave no event. An origin that came back by a shorter way got no `reachable`, and its next outage no event.
+
+## Cause
+The share came from traces of which nearly half went to the suspect on purpose. An open origin was not looked at again, but for one probe at the old hop limit.
+
+## Fix
+`monitor/reach.py` counts by a fixed, fair sample. The lost and the whole flows are traced in turn, and any that changes sides brings a new survey and event.
+
+## Test
+`tests/monitor/test_origins.py`, `tests/monitor/test_model.py`.
+
+## Cost
+Up to 66 traces for an event, where there were 10. Four traces every 15 s for each open outage, and 12 a second at most for all.

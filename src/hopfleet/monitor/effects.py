@@ -1,0 +1,136 @@
+"""One failure of a link, and what that or its end has done to flows and to other wires."""
+
+import math
+from collections.abc import Iterable
+
+from hopfleet.core.addresses import Address, parse, text
+from hopfleet.core.events import Event
+from hopfleet.maps.arrays import NONE
+from hopfleet.monitor.courses import Course
+from hopfleet.monitor.locating import Loss
+from hopfleet.monitor.wires import Wires
+
+
+class Failure:
+    """`own` are the link's wires, of both directions. The map may lack them."""
+
+    def __init__(self, wires: Wires, event: Event, own: set[int], settled_at: float) -> None:
+        self._wires, self._baseline = wires, wires.baseline
+        self.event, self.wires, self.settled_at = event, own, settled_at
+        self.returned_at = math.inf
+        self.flaps = 0
+        self.is_mapped = False  # the link may have been down while the map was made
+        self.has_sentinel = True
+        self.losses: list[Loss] = []  # all that it explains
+        self._named: list[Loss] = []  # those of its own wires
+        self._near, self._far = (parse(end or "::") for end in (event.near, event.far))
+        nears, fars = (self._baseline.identities([end]) for end in (self._near, self._far))
+        self._span = 2 + max(wires.gap[[*own]].tolist(), default=0)  # branches differ in length
+        # By its routers, since a path may lack some of the parallel links between them.
+        self.ends = {*map(self._ends_of, own), *zip(nears, fars, strict=False)}
+
+    @property
+    def is_down(self) -> bool:
+        return self.returned_at == math.inf
+
+    def name(self, loss: Loss) -> None:
+        self._named.append(loss)
+        self.losses.append(loss)
+        self.wires.add(loss.wire)
+        self.ends.add(self._ends_of(loss.wire))
+
+    def has_changed(self, since: float) -> bool:
+        return since < (self.settled_at if self.is_down else self.returned_at)
+
+    def touches(self, addresses: Iterable[Address | None]) -> bool:
+        """Whether any is of one of its routers."""
+        routers = self._baseline.identities(addresses := [*addresses])
+        ours = self._baseline.identities([self._near, self._far]).union(*self.ends)
+        return self._near in addresses or self._far in addresses or bool(routers & ours)
+
+    def lies_on(self, path: dict[int, int]) -> bool:
+        return bool(self.hops_on(path))
+
+    def hops_on(self, path: dict[int, int]) -> list[int]:
+        """Those of both its routers, if the path has them in a row."""
+        placed = [*zip(self._baseline.identity[[*path]].tolist(), path.values(), strict=True)]
+        return [
+            hop
+            for near, far in self.ends
+            for start in (hop for router, hop in placed if router == near)
+            for end in (hop for router, hop in placed if router == far)
+            if 0 < abs(end - start) <= self._span
+            for hop in (start, end)
+        ]
+
+    def stops(self, course: Course) -> bool:
+        return self.lies_on(course.listed) and self.touches(
+            [course.last, course.hops.get(course.top - course.loops)]
+        )
+
+    def crossings(self, course: Course) -> list[int]:
+        """The hops at which it crosses the link, in either direction."""
+        new = {*course.strange.values(), *(far for _, far in course.new_links())}
+        fars = {it for it in new if it == self._far or self._wires.are_mates(it, self._far)}
+        mapped = (each.hop for wire in self.wires for each in course.crossings(wire))
+        return [*mapped, *(hop for hop, address in course.hops.items() if address in fars)]
+
+    def is_own(self, loss: Loss) -> bool:
+        if self._named:
+            return any(loss.wire == it.wire or loss.is_of_one_link(it) for it in self._named)
+        baseline, far = self._baseline, self._baseline.address(loss.far)
+        is_between = baseline.identities([self._near, self._far]) == {*self._ends_of(loss.wire)}
+        is_at_once = loss.last_normal <= self.settled_at and not loss.working_siblings
+        return (
+            loss.wire in self.wires
+            or self._wires.are_mates(self._far, far)
+            or (is_between and (self._far == far or is_at_once))
+        )
+
+    def has_idled(self, loss: Loss) -> bool:
+        """Whether that wire has lost its flows because they crossed this link too."""
+        if loss.last_normal > self.settled_at or loss.is_the_end or self._is_sibling(loss):
+            return False
+        way_round = self.event.example.after if self.event.example else ()
+        if text(self._baseline.address(loss.far)) in way_round and not loss.sightings:
+            return False
+        passed = {
+            each.flow_hop: {id: hop for hop, id in each.ids.items() if id != NONE}
+            for each in loss.courses
+        }
+        paths = zip(loss.flow_hops, loss.paths, strict=True)
+        listing = sum(self.lies_on(passed.get(flow_hop, {}) | path) for flow_hop, path in paths)
+        is_apart = all(self._fails_apart(loss, each) for each in loss.courses)
+        return 2 * listing >= len(loss.paths) and not is_apart
+
+    def has_relieved(self, loss: Loss) -> bool:
+        """Whether that wire was on the way round, and its flows have gone back to this link."""
+        if not self.is_mapped or loss.last_normal > self.returned_at:
+            return False
+        if loss.working_siblings - {self._baseline.id(self._far)}:
+            return False
+        beyond = [loss.far, *self._wires.after(loss.far)]
+        return any(
+            max(course.passes(loss.near), default=0) < hop or loss.far in course.ids.values()
+            for course in loss.courses
+            for hop in self.crossings(course)
+            if all(at >= hop for each in beyond for at in course.passes(each))
+        )
+
+    def _is_sibling(self, loss: Loss) -> bool:
+        return self._ends_of(loss.wire) in self.ends and bool(loss.working_siblings)
+
+    def _fails_apart(self, loss: Loss, course: Course) -> bool:
+        """Whether the flow is on its old way between this link and that wire."""
+        hops, at = self.hops_on(course.listed), course.listed.get(loss.far)
+        if not (hops and at) or (loss.sightings and loss.may_be_crossed):
+            return False
+        if at > max(hops):
+            return bool(course.passes(loss.near))
+        between = (id for id, hop in course.listed.items() if at < hop <= min(hops))
+        is_met = any(id in course.ids.values() for id in between)
+        return at <= min(hops) and (is_met or self._near in course.hops.values())
+
+    def _ends_of(self, wire: int) -> tuple[int, int]:
+        wires, identity = self._wires, self._baseline.identity.item
+        return identity(wires.near.item(wire)), identity(wires.far.item(wire))

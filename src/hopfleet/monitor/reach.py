@@ -1,0 +1,152 @@
+"""Which flows toward one origin no longer get to their ends, and how much of it that is."""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from hopfleet.core.addresses import parse
+from hopfleet.core.events import Witness
+from hopfleet.maps.arrays import NONE
+from hopfleet.monitor.asking import Asker
+from hopfleet.monitor.baseline import Baseline, End, FlowHop
+from hopfleet.monitor.courses import Course
+from hopfleet.monitor.impact import Touched, scaled
+from hopfleet.monitor.samples import Samples
+
+VANTAGES = 8  # flows toward one prefix, from as many as there are
+
+
+class Survey(NamedTuple):
+    lost: list[Course]
+    whole: list[Course]
+    touched: Touched
+
+    @property
+    def is_total(self) -> bool:
+        """Most vantages have lost all of it. Those within the origin need no route to it."""
+        lost, whole = ({each.flow_hop.vantage for each in some} for some in self[:2])
+        return lost.isdisjoint(whole) and len(lost) > 2 * len(whole)
+
+
+class Reach:
+    """A pair that has been lost is judged by its witness, since a later map may show the outage."""
+
+    def __init__(self, baseline: Baseline, asker: Asker, samples: Samples, origin: int) -> None:
+        self._baseline, self._asker, self._samples, self.origin = baseline, asker, samples, origin
+        self.witnesses: dict[FlowHop, Witness] = {}  # of all that have been lost
+        self.lost: list[FlowHop] = []  # those that still are
+        self.whole: list[FlowHop] = []  # any that got through when they were last surveyed
+
+    def is_lost(self, course: Course) -> bool:
+        flow_hop = course.flow_hop
+        alike = [each for each in self.witnesses if each.prefix == flow_hop.prefix]
+        if course.arrives or course.falls_short or not alike:
+            return course.is_lost
+        own = max(alike, key=lambda each: each.vantage == flow_hop.vantage)
+        witness, baseline = self.witnesses[own], self._baseline
+        usual = End[witness.ending.upper()] if witness.ending else course.end
+        if usual is End.REACHED or course.end not in (End.DARK, usual):
+            return True
+        last = parse(witness.address)
+        if last in course.hops.values() or any(map(course.meets, baseline.identities([last]))):
+            return False
+        is_as_far = own.vantage == flow_hop.vantage and course.top >= witness.hop
+        # By a new way, its last router answers from a new address.
+        is_on_path = any(course.top in course.meets(each) for each in course.listed)
+        stop = course.ids.get(course.top)
+        is_short = stop is None or is_on_path or (stop != NONE and bool(course.wires.after(stop)))
+        return is_short and not is_as_far
+
+    def was_whole(self, course: Course) -> bool:
+        """Whether its pair is known to have got further. Some vantages never do."""
+        flow_hop, baseline = course.flow_hop, self._baseline
+        return (
+            any(flow_hop[:2] == each[:2] for each in (*self.witnesses, *self.whole))
+            or baseline.measured_end(*flow_hop[:2]) not in (None, course.end)
+            or baseline.furthest(flow_hop) > course.top
+        )
+
+    async def survey(self, first: FlowHop, others: list[FlowHop], prefixes: int) -> Survey:
+        """Trace these, the prefix of one that is lost from other vantages, and other prefixes."""
+        baseline, samples = self._baseline, self._samples
+        verdicts = await self._judged([first, *others])
+        anchor = next((each.flow_hop for each, is_lost in verdicts.items() if is_lost), None)
+        if anchor is None:
+            return Survey([], [*verdicts], Touched(0, 0, 0))
+        vantages = samples.vantages(self.origin, self._asker.senders, VANTAGES)
+        flow_hops = [baseline.own_flow(each, anchor.prefix) for each in (anchor.vantage, *vantages)]
+        # Further flows of those pairs show if only one branch of a balancer drops them.
+        flow_hops += [each._replace(key=each.key ^ 1) for each in flow_hops]
+        flow_hops = [*dict.fromkeys(flow_hops)][: VANTAGES + 1]
+        verdicts = await self._heard(verdicts | await self._judged(flow_hops, verdicts))
+        told = [(it.flow_hop, is_lost) for it, is_lost in verdicts.items()]
+        is_everyones = all(is_lost for each, is_lost in told if each.prefix == anchor.prefix)
+        sample = samples.prefixes(self.origin, prefixes)
+        tracers = (baseline.own_flow(baseline.index.prefixes.vantage.item(it), it) for it in sample)
+        by_prefix = {each: baseline.own_flow(anchor.vantage, each) for each in sample}
+        by_prefix |= {each.prefix: each for each in self._asker.present(tracers) if is_everyones}
+        # One without a route in the map has nothing left to lose.
+        flow_hops = [it for it in by_prefix.values() if baseline.end[it.prefix] != End.NO_ROUTE]
+        if not is_everyones:
+            flow_hops += [anchor._replace(key=anchor.key ^ n) for n in range(VANTAGES)]
+        verdicts = await self._heard(verdicts | await self._judged(flow_hops, verdicts))
+
+        lost, whole = ([it for it in verdicts if verdicts[it] is want] for want in (True, False))
+        counts = [
+            scaled(
+                total, {it.flow_hop[n] for it in lost}, {it.flow_hop[n] for it in verdicts} & some
+            )
+            for n, total, some in (
+                (0, len(baseline.sender), {*vantages}),
+                (1, samples.size(self.origin), {*sample}),
+            )
+        ]
+        return Survey(lost, whole, Touched(counts[0] * counts[1], *counts))
+
+    def adopt(self, survey: Survey, untried: list[FlowHop]) -> None:
+        """Those that are `untried` stay lost."""
+        shown = {it.flow_hop[:2]: it for it in reversed(survey.lost) if self.was_whole(it)}
+        for course in shown.values():
+            if course.flow_hop not in self.witnesses:
+                self.witnesses[course.flow_hop] = self._witness(course)
+        self.lost = [*dict.fromkeys([*(each.flow_hop for each in shown.values()), *untried])]
+        self.whole = [each.flow_hop for each in survey.whole]
+
+    def _witness(self, course: Course) -> Witness:
+        baseline, flow_hop = self._baseline, course.flow_hop
+        for other, known in self.witnesses.items():
+            if other.prefix == flow_hop.prefix and not course.is_lost:
+                return replace(
+                    baseline.witness(flow_hop, parse(known.address)), ending=known.ending
+                )
+        if (end := baseline.measured_end(*flow_hop[:2])) is None:
+            theirs = End(baseline.end[flow_hop.prefix])
+            end = End.DARK if theirs is End.REACHED and course.is_lost else theirs
+        last = baseline.index.prefixes.last_hop.item(flow_hop.prefix)
+        if last == NONE:
+            last = max(course.listed, key=course.listed.__getitem__, default=0)
+        return replace(baseline.witness(flow_hop, baseline.address(last)), ending=end.name.lower())
+
+    async def _judged(
+        self, flow_hops: list[FlowHop], known: Iterable[Course] = ()
+    ) -> dict[Course, bool]:
+        """Whether each is lost, which takes two traces. Those that cannot tell are left out."""
+        asker, tried = self._asker, {each.flow_hop[:3] for each in known}
+        courses = await asker.traces(asker.present(it for it in flow_hops if it[:3] not in tried))
+        again = await asker.traces(each.flow_hop for each in courses if self.is_lost(each))
+        # A host may answer some vantages and not others.
+        whole = [
+            each
+            for each in courses + again
+            if not self.is_lost(each)
+            if each.arrives
+            or each.flow_hop in self.witnesses
+            or self._baseline.end[each.flow_hop.prefix] != End.REACHED
+        ]
+        return dict.fromkeys(filter(self.is_lost, again), True) | dict.fromkeys(whole, False)
+
+    async def _heard(self, verdicts: dict[Course, bool]) -> dict[Course, bool]:
+        """Without those of a vantage that gets nowhere."""
+        lost = await self._asker.without_outages([*filter(verdicts.get, verdicts)], are_lost=True)
+        return {each: is_lost for each, is_lost in verdicts.items() if each in lost or not is_lost}

@@ -1,0 +1,24 @@
+"""Round trips of watched pairs."""
+
+from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.lab.emulator.tables import Fate, Quirk
+from tests.monitor.scenes import Scene, next_round
+
+
+def test_routers_that_answer_late_at_random_are_no_event(tmp_path):
+    drawing = Drawing().sites("core e# last#", 4, 2).set("last#", quirks=Quirk.SLOW)
+    pairs = tuple((vantage, prefix) for vantage in range(3) for prefix in range(8))
+    assert not Scene(drawing, tmp_path, watched=pairs).watch().run(600)
+
+
+def test_a_pair_is_timed_at_its_target_and_through_a_new_map(tmp_path):
+    drawing = Drawing().sites("core e# last#", 2, 2, [Fate.ANSWERS])
+    scene = Scene(drawing, tmp_path / "first", watched=((0, 0), (0, 2)))
+    scene.network.routers["late_s"][drawing.routers("last0")] = 0.1
+    edges = scene.network.edges
+    edges["delay_s"][is_slow := edges["link"] == scene.link("e1 last1")] += 0.03
+    (event,) = (watch := scene.watch()).run(130)
+    assert event.prefix == scene.network.prefix_text(2)
+    assert not next_round(watch, tmp_path) + watch.run(130)
+    edges["delay_s"][is_slow] -= 0.03
+    assert [(it.subject, it.state) for it in watch.run(130)] == [(event.subject, "")]
