@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from hopfleet.store import Fenced, KeptMaps, Lost, disk, files, shelf
+from hopfleet.store import Fenced, KeptMaps, Lost, disk, files, server, shelf
 from hopfleet.store.shelf import Shelf
 from tests.support.known import known_issue
 from tests.support.maps import Sketch
@@ -117,6 +117,18 @@ async def test_a_copy_that_decayed_unseen_holds_up_no_replacement(cluster, monke
     await cluster.start(2)
     await asyncio.sleep(30)
     assert cluster.serving(2) and part.read_text() == "a"
+
+
+async def test_one_check_finds_every_damaged_map(cluster, monkeypatch):
+    monkeypatch.setattr(server, "SCRUB_S", 60)
+    store = (await cluster.start()).client()
+    for version in 1, 2, 3:
+        await store.publish(version, version, cluster.built("a"), epoch=1)
+    await asyncio.sleep(10)
+    for part in (parts := list(cluster.directory(0).glob("bundles/*/content/hops/part"))):
+        flip_bit(part, 0)
+    await asyncio.sleep(70)
+    assert [part.read_text() for part in parts] == ["a"] * 3
 
 
 @pytest.mark.parametrize("is_successor", [False, True])

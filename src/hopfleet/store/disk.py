@@ -142,6 +142,11 @@ class Disk:
 
     async def scrub(self) -> None:
         """Read everything, to find damage while the other copies are still good."""
+        for bundle in filter(self.marks.keeps, self.shelf.bundles()):
+            try:
+                await asyncio.to_thread(self.shelf.verify, bundle, thoroughly=True)
+            except (Corrupt, OSError) as error:
+                log.warning("%s", error)
         for segment in list(self._offsets):
             expected = set(self._offsets.get(segment, ()))
             found: segments.Offsets = {}
@@ -149,9 +154,6 @@ class Disk:
                 found = await asyncio.to_thread(segments.scan, self._segments / segment.name)
             if expected - found.keys() and self.marks.keeps(segment.log):
                 raise self._note_damage(f"{segment.name} has lost records")
-        for bundle in self.shelf.bundles():
-            if self.marks.keeps(bundle):
-                await asyncio.to_thread(self.shelf.verify, bundle, thoroughly=True)
 
     async def sweep(self) -> None:
         """Remove what was pruned, unless it is in use."""
