@@ -11,6 +11,7 @@ With msgspec 0.19 and 0.20 no fleet started. With numpy 2.0.0, `diff` ended in a
 
 ## Fix
 `msgspec>=0.21` and `numpy>=2.0.1`.
+An install of all the lowest versions then ran 693 tests of the inputs, the questions and one fleet. Two failed: with xopen 2.0.0, a `.zst` blocklist that was cut short read as empty. So it is `xopen>=2.1`.
 
 ## Test
 `tests/test_requirements.py`.
