@@ -17,8 +17,7 @@ def as_paths(map_: Map, prefixes: Array, paths: Array, hops: Array, addresses: A
     # A lent address after a silence is all that shows of the silent router's AS.
     is_after_gap = np.diff(hops.astype(int), prepend=0) != 1
     is_after_gap &= hops > 1
-    if len(at_exchange := map_.index.owners.at_exchange):
-        is_after_gap &= ~at_exchange[addresses]
+    is_after_gap &= find(map_.index.exchanges.address, addresses) == NONE
     asns[is_after_gap, 0] = map_.asns(addresses[is_after_gap])
     asns[asns == origins[paths, None]] = 0
     keys = pair_key(paths[:, None], asns)[asns > 0]

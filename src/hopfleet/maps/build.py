@@ -129,8 +129,9 @@ def build(
         def write_rest() -> int:
             drafting.result()
             announced.result()
-            owners = find_owners(index, announcements)
-            ix.write_index(out_dir, replace(index, owners=owners), pool, written=bare)
+            owners, exchanges = find_owners(index, announcements)
+            whole = replace(index, owners=owners, exchanges=exchanges)
+            ix.write_index(out_dir, whole, pool, written=bare)
             _write_interfaces(out_dir, interfaces, index.addresses.seen, owners)
             return write_checksums(out_dir, pool)
 

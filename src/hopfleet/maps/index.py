@@ -536,7 +536,13 @@ class WatchedEnds:
     rtt_ms: Array = field(default_factory=_no_rows)
     is_shown: Array = field(default_factory=_no_rows)  # it is such a one, and in `Index.watched`
     basis: Array = field(default_factory=_no_rows)  # NONE without a last hop; a map may not say
-    target_ms: Array = field(default_factory=_no_rows)  # 0 unless it answered; a map may not say
+
+
+@dataclass(frozen=True)
+class TargetTimes:
+    """By row of `WatchedEnds`."""
+
+    ms: Array = field(default_factory=_no_rows)  # 0 unless the target answered
 
 
 @dataclass(frozen=True)
@@ -554,7 +560,11 @@ class Owners:
     origin: Array = field(default_factory=_no_rows)  # that announces it, or 0
     asn: Array = field(default_factory=_no_rows)  # that operates its router, or 0
     on_paths: Array = field(default_factory=_no_rows)  # the second if it is sure, or else the first
-    at_exchange: Array = field(default_factory=_no_rows)  # it is on a LAN there; a map may not say
+
+
+@dataclass(frozen=True)
+class Exchanges:
+    address: Array = field(default_factory=_no_rows)  # those on announced LANs, in order
 
 
 @dataclass(frozen=True, eq=False)
@@ -572,7 +582,8 @@ class Index:
     faces: ReplySources
     merges: Merges
     aliases: Aliases
-    # A map may lack the tables from here on.
+    # A map may lack the tables from here on. An earlier release ignores a new table, but refuses
+    # a new column.
     stand_ins: StandIns = field(default_factory=StandIns)
     shortcuts: Shortcuts = field(default_factory=Shortcuts)
     identities: Identities = field(default_factory=Identities)
@@ -598,6 +609,8 @@ class Index:
     watched: Traces = field(default_factory=Traces)  # those, and the flows that their trees have
     watched_ends: WatchedEnds = field(default_factory=WatchedEnds)
     delays: Delays = field(default_factory=Delays)
+    target_times: TargetTimes = field(default_factory=TargetTimes)
+    exchanges: Exchanges = field(default_factory=Exchanges)
     times: Times = field(default_factory=Times)
     owners: Owners = field(default_factory=Owners)
 

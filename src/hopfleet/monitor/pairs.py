@@ -56,7 +56,8 @@ def mapped_pairs(wires: Wires) -> list[Pair]:
             end = End.DARK if theirs is End.REACHED else theirs
         row = find(ends.key, ix.pair_key(np.array([prefix]), np.array([vantage])))[0]
         if end is End.REACHED:
-            rtt_ms = float(ends.target_ms[row]) if NONE < row < len(ends.target_ms) else None
+            times = baseline.index.target_times.ms
+            rtt_ms = float(times[row]) if NONE < row < len(times) else None
         else:
             rtt_ms = baseline.least_ms(flow_hop)
         ending = end, end is End.NO_ROUTE, rtt_ms, baseline.finished

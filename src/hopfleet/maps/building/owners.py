@@ -34,7 +34,7 @@ INNER = 0.1  # of the links at an exchange's LAN may lead to the exchange's own 
 PASSES = 12
 
 
-def find_owners(index: ix.Index, announcements: Announcements) -> ix.Owners:
+def find_owners(index: ix.Index, announcements: Announcements) -> tuple[ix.Owners, ix.Exchanges]:
     links, prefixes = index.links, index.prefixes
     rows = np.flatnonzero(is_proved := links.doubt == 0)
     router = Wires(index, rows, index.addresses.router).router
@@ -84,7 +84,8 @@ def find_owners(index: ix.Index, announcements: Announcements) -> ix.Owners:
         np.append(surprise, 0)[given] > np.append(surprise, 0)[chosen] + SURE
     )
     on_paths = np.where(is_sure, owner[router], of_addresses)
-    return ix.Owners(announcements.of_interfaces, owner[router], on_paths, at_exchange)
+    owners = ix.Owners(announcements.of_interfaces, owner[router], on_paths)
+    return owners, ix.Exchanges(np.flatnonzero(at_exchange))
 
 
 def _at_exchanges(index: ix.Index, router: Array, origins: Array) -> Array:

@@ -23,7 +23,7 @@ from hopfleet.topology.trace import distance, is_about_a_port
 
 
 class _Reading(NamedTuple):
-    """The first eight are as in `WatchedEnds`."""
+    """The first eight are as in `WatchedEnds` and `TargetTimes`."""
 
     ending: int
     code: int
@@ -51,12 +51,15 @@ def with_traces(index: ix.Index, traces: Mapping[int, list[Result]]) -> ix.Index
     owner, hop, cell, leaves = np.array(rows, np.int64).reshape(-1, 4).T
     key, cell = ix.reply_key(ix.high(owner), ix.low(owner), hop, 0), cell.astype(np.int32)
     types = np.uint8, np.uint8, np.uint8, np.int32, np.float32, bool, np.int8, np.float32
-    columns = (np.array([each[n] for each in readings], dtype) for n, dtype in enumerate(types))
+    *columns, times = (
+        np.array([each[n] for each in readings], dtype) for n, dtype in enumerate(types)
+    )
     return replace(
         index,
         traces=ix.Traces(key[leaves > 0], cell[leaves > 0]),
         watched=ix.Traces(key, cell),
         watched_ends=ix.WatchedEnds(pairs, *columns),
+        target_times=ix.TargetTimes(times),
     )
 
 

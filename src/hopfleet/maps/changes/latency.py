@@ -38,9 +38,9 @@ def compare_times(was: Ways, now: Ways, is_rerouted: Array) -> tuple[Array, Arra
 
 def _to_target(ways: Ways) -> Array:
     """By pair: the round trip to a watched target that answered, or NaN."""
-    ends = ways.side.index.watched_ends
-    rows = find(ends.key[: len(ends.target_ms)], ix.pair_key(ways.prefixes, ways.vantages))
-    times = np.append(ends.target_ms, 0.0)[rows]
+    keys, known = ways.side.index.watched_ends.key, ways.side.index.target_times.ms
+    rows = find(keys[: len(known)], ix.pair_key(ways.prefixes, ways.vantages))
+    times = np.append(known, 0.0)[rows]
     return np.where(times > 0, times, np.nan)
 
 
