@@ -14,6 +14,7 @@ A /64 that paths cross in one hop, from one router of another AS to several more
 
 ## Tried and failed
 Without the one router before it, the rule dropped a real AS whose two hops lay on either side of a third party's address.
+An independent test of the fix then showed that it dropped a transit which numbers its links from one /64. So nine in ten of a LAN's addresses must each lead to a single AS.
 
 ## Test
 `test_an_exchange_that_announces_its_lan_is_no_transit` in `tests/maps/test_ases.py`.

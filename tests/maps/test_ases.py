@@ -198,3 +198,9 @@ def test_a_leaked_short_route_owns_no_address(tmp_path):
 
 def test_a_targets_origin_may_come_from_the_routing_table(tmp_path):
     assert announced(tmp_path, {}, "a1 a2")[1][0].asn == 11
+
+
+def test_a_transit_that_is_crossed_in_one_hop_is_no_exchange(tmp_path):
+    paths = "a1 a2 b1 c1 c2", "a1 a2 b1 d1 d2", "a1 a2 b2 f1 f2"
+    _, routes = announced(tmp_path, {"a": 1, "b": 2, "c": 11, "d": 12, "f": 13}, *paths)
+    assert [route.as_path for route in routes] == [[1, 2, n] for n in (11, 12, 13)]

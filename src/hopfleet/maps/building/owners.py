@@ -31,6 +31,7 @@ STRANGE = 1.0  # an address of neither AS, as when a router answers from another
 ELSEWHERE = 0.9  # a last hop outside the origin of its prefixes
 SURE = 0.6  # by which an address's origin must lose, for AS paths to pass it over
 INNER = 0.1  # of the links at an exchange's LAN may lead to the exchange's own network
+FANNING = 0.1  # of its addresses may lead to several ASes, as those of a transit do
 PASSES = 12
 
 
@@ -97,6 +98,12 @@ def _at_exchanges(index: ix.Index, router: Array, origins: Array) -> Array:
     ends, is_inner = lan[np.append(links.near, links.far)], np.tile(near == far, 2)
     is_foreign = np.bincount(ends, is_inner, len(lan)) <= INNER * np.bincount(ends, None, len(lan))
     onward = np.flatnonzero((far > 0) & (near != far))
+    ases_behind = np.bincount(
+        ix.high(distinct(ix.pair_key(links.near[onward], far[onward]))), minlength=len(lan)
+    )
+    is_foreign &= np.bincount(lan, ases_behind > 1, len(lan)) <= FANNING * np.bincount(
+        lan, ases_behind > 0, len(lan)
+    )
     member = np.zeros_like(origins)  # by address, an AS that it leads on to
     member[links.near[onward]] = far[onward]
     into = np.flatnonzero(member[links.far])
