@@ -14,6 +14,7 @@ Most aliases of an unlisted router are never confirmed. Its other interfaces pas
 The map keeps what the budget took for one router. A drain is now judged a second time with all those addresses, and with those that lead on alike. A way round must hold in both. Pairs that cross only the further addresses are counted apart, and the addresses are named.
 
 On the same networks, 1 way round was then falsely `seen` and 35 falsely `inferred`, from about 37,000. At most 0.5% of the stranded pairs were in no count.
+That one, and another on a new network, rested on a reply from another hop of a path that was partly wrong. So `seen` now needs a reply at the subject's own hop. That makes about two in five of them `inferred`.
 
 ## Test
 `test_no_way_round_is_seen_that_does_not_exist` in `tests/maps/test_ways_round.py`.

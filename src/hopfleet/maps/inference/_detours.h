@@ -159,9 +159,16 @@ static int way_round(const Pair *p, const Subject *s, Crossing c, Id *flows) {
     for (int k = 0; k < n.addresses.count; k++)
         if (n.marks[k] & (ROUTER | FAR)) *flows += flows_toward_tree(p, n.addresses.at[k]);
     List aside = detours(p, s, &n);
-    ROWS(row, own)
-        if (outcome_of(at(&ix->replies_key, row)) != LATE &&
+    /* A reply from before or after the subject's hops says nothing of what lies at those. */
+    List its_hops = {0};
+    EACH(key, met)
+        if (n.marks[position(n.addresses, LOW(key))] & (ROUTER | NEAR | FAR))
+            enter(&its_hops, HIGH(key));
+    ROWS(row, own) {
+        Id key = at(&ix->replies_key, row);
+        if (outcome_of(key) != LATE && holds(its_hops, hop_of(key)) &&
             holds(aside, at(&ix->replies_address, row)))
             return SEEN_WAY_ROUND;
+    }
     return aside.count || can_avoid(s, &c.graph, &n) ? INFERRED_WAY_ROUND : NO_WAY_ROUND;
 }
