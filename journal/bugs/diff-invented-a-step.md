@@ -10,10 +10,13 @@ An independent test of the questions, the API and the client. Another, against r
 Without a fork, it paired the two paths' last steps.
 
 ## Fix
-The ways part where the shorter one ends, and `before` or `after` is null.
+The ways part where the shorter one ends, and `ends` says which that is.
+
+## Tried and failed
+A null for the missing next hop made the last release's client fail against a new server.
 
 ## Test
 `test_ways_part_where_one_of_them_ends` in `tests/maps/test_changed_pairs.py`.
 
 ## Cost
-Programs that read `reroutes` must expect those nulls.
+None.

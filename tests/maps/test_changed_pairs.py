@@ -232,8 +232,9 @@ def test_a_withdrawn_specific_prefix_is_not_the_same_as_its_cover(tmp_path):
 def test_ways_part_where_one_of_them_ends(tmp_path):
     maps = built(tmp_path, traced([1, 2, 3, 4, 5]), traced([1, 2, 3]))
     (cut,), (grown,) = diff(*maps).reroutes, diff(*maps[::-1]).reroutes
-    assert (short(cut.at.address), short(cut.before.address), cut.after) == (3, 4, None)
-    assert (short(grown.at.address), grown.before, short(grown.after.address)) == (3, None, 4)
+    assert (short(cut.at.address), short(cut.before.address), cut.ends) == (3, 4, "after")
+    assert (short(grown.at.address), grown.ends, short(grown.after.address)) == (3, "before", 4)
+    assert (cut.after, grown.before) == (cut.at, grown.at)
     assert f"      was {cut.before.address}, now the end" in render.diff(diff(*maps))
 
 
@@ -266,3 +267,12 @@ def test_a_watched_pair_that_lost_its_answer_borrows_none(tmp_path, silent, expe
     rounds[0].hop(1, 0, 4, "2001:db8:1::1", outcome=Outcome.REACHED)
     rounds[1].probe(1, 0, [1, 2, 9, *[None] * silent])
     assert changes(built(tmp_path, *rounds), (0, 0), (1, 0)) == [[], [expected]]
+
+
+def test_an_outage_shows_though_the_old_tracer_is_away(tmp_path):
+    old, new = Sketch(1), Sketch(1)
+    old.route(0, 0, [1, 2, 9], Ending.REACHED)
+    old.approach(1, [3, 2])
+    old.add("crossings", 0, 1, 2, 2)
+    new.route(1, 0, [3, 2, 9], Ending.UNREACHABLE)
+    assert diff(*built(tmp_path, old, new)).ending_count == 1

@@ -318,14 +318,15 @@ class Reroute(msgspec.Struct):
     """Pairs whose paths now part after `at`, or at the vantage when it is null."""
 
     at: Interface | None
-    before: Interface | None  # null if the path ended at `at`
-    after: Interface | None  # or if it does now
+    before: Interface
+    after: Interface
     pairs: int  # among those compared
     vantage: str  # an example
     prefix: str
     proof: Contradiction | None  # for the example
     gap_before: int = 0  # silent hops between `at` and `before`
     gap_after: int = 0
+    ends: Literal["before", "after"] | None = None  # that path stops at `at`, and has it again
 
 
 class Cause(msgspec.Struct):

@@ -23,11 +23,11 @@ const reroutes = (label, total, pick, meaning) => ({
   total,
   headings: ["After", "Was, and now", "For example", ">paths"],
   pick,
-  row: ({ at, before, after, vantage, prefix, pairs, proof, gap_before, gap_after }) => [
+  row: ({ at, before, after, vantage, prefix, pairs, proof, gap_before, gap_after, ends }) => [
     at ? interfaceLink(at) : "the vantage",
     [
-      html("del", { class: "address" }, "* ".repeat(gap_before), before?.address ?? "the end"),
-      html("div", { title: proof ? proofText(proof) : "" }, "* ".repeat(gap_after), after ? interfaceLink(after) : "the end"),
+      html("del", { class: "address" }, "* ".repeat(gap_before), ends === "before" ? "the end" : before.address),
+      html("div", { title: proof ? proofText(proof) : "" }, "* ".repeat(gap_after), ends === "after" ? "the end" : interfaceLink(after)),
     ],
     pathLink(prefix, { vantage }),
     count(pairs),

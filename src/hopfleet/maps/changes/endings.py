@@ -27,20 +27,21 @@ def compare_endings(both: Alignment, earlier: Pairs, later: Pairs) -> tuple[Arra
 
 
 def end_otherwise(both: Alignment, old_ids: Array, new_ids: Array) -> Array:
-    """Whether each prefix does, and not just because another vantage has traced it. One of its two
-    tracers must have seen both endings, and neither the same one twice."""
-    differ = _of_prefixes(both.old.index, old_ids) != _of_prefixes(both.new.index, new_ids)
-    is_witnessed = np.zeros_like(differ)
+    """Whether each prefix does, and not just because another vantage has traced it.
+
+    Neither of its tracers may have seen the same ending twice. A silence may be a filter on one
+    vantage's way, so it differs only for a tracer that saw the other ending too.
+    """
+    was, now = _of_prefixes(both.old.index, old_ids), _of_prefixes(both.new.index, new_ids)
+    differ, is_witnessed = was != now, (ix.high(was) != Ending.DARK) & (ix.high(now) != Ending.DARK)
     for side, ids, others in (both.old, old_ids, new_ids), (both.new, new_ids, old_ids):
         rows = np.flatnonzero(differ)
         tracers = side.other_vantages(side.index.prefixes.vantage[ids[rows]])
         rows, tracers = rows[tracers != NONE], tracers[tracers != NONE]
         theirs, is_own = _of_pairs(side.other.index, tracers, others[rows])
         differ[rows[is_own & (theirs == _of_prefixes(side.index, ids[rows]))]] = False
-        is_dark = (ix.high(theirs) == Ending.DARK) & _met_silence(
-            side.other.index, tracers, others[rows]
-        )
-        is_witnessed[rows[is_own | is_dark]] = True
+        is_silent = _met_silence(side.other.index, tracers, others[rows])
+        is_witnessed[rows[is_own | (is_silent & (ix.high(theirs) == Ending.DARK))]] = True
     return np.asarray(differ & is_witnessed)
 
 

@@ -114,15 +114,16 @@ def _reroutes(changes: list[answers.Reroute], count: int) -> Iterator[str]:
     for change in changes:
         at = named(change.at) if change.at else "the vantage"
         yield f"  {change.pairs:,} after {at}, such as {change.vantage} to {change.prefix}"
-        was, now = _next(change.before, change.gap_before), _next(change.after, change.gap_after)
+        was = _next(change.before, change.gap_before, change.ends == "before")
+        now = _next(change.after, change.gap_after, change.ends == "after")
         yield f"      was {was}, now {now}"
         if change.proof:
             yield f"      {_proof(change.proof)}"
     yield from more(count, changes)
 
 
-def _next(interface: answers.Interface | None, gap: int) -> str:
-    return "* " * gap + named(interface) if interface else "the end"
+def _next(interface: answers.Interface, gap: int, is_end: bool) -> str:
+    return "the end" if is_end else "* " * gap + named(interface)
 
 
 def _proof(proof: answers.Contradiction) -> str:

@@ -102,15 +102,18 @@ class Tally:
 
     def _reroute(self, group: _Group) -> answers.Reroute:
         old, new = self._both.old.map, self._both.new.map
-        at, before, after, *gaps = group.parting
+        at, before, after = map(_interface, (old, old, new), group.parting[:3])
+        was, now = before or at, after or at
+        assert was and now  # only a router can be a path's end
         return answers.Reroute(
-            _interface(old, at),
-            _interface(old, before),
-            _interface(new, after),
+            at,
+            was,
+            now,
             len(group.pairs),
             *self._names(group.pairs[0]),
             self._comparison.repeats.contradiction(group.proof),
-            *gaps,
+            *group.parting[3:],
+            ends=None if before and after else "after" if before else "before",
         )
 
     def _names(self, pair: int) -> tuple[str, str]:
