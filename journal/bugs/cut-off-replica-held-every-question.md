@@ -12,6 +12,7 @@ The time that an answer may take also served for connecting. `trace` made a new 
 ## Fix
 A replica gets 3 s to connect. While a question waits, a watchdog asks `/healthz` every 3 s, so one that freezes in mid-answer is left too, and one that works on a long answer is not.
 Silent replicas get a patient second try if no other answers. `trace` shares one client.
+An independent test of the fix showed that a shared client refused an answer that another thread's had overtaken. It now compares with the newest map at the time of asking.
 
 ## Test
 `test_a_frozen_replica_is_passed_over_within_seconds` in `tests/api/test_failover.py`.

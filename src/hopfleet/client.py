@@ -391,6 +391,7 @@ class Client:
         method, data = ("POST", msgspec.json.encode(body)) if body else ("GET", None)
         patience_s = min(self._timeout_s, _LAST_CHANCE_S if is_last_chance else SIGN_OF_LIFE_S)
         connection, root = self._connect(url, patience_s)
+        known = self.newest  # another thread may see a newer map before this answer comes
         with closing(connection), ExitStack() as stack:
             with _on_the_wire(timeout=_Silent):
                 connection.connect()
@@ -402,7 +403,7 @@ class Client:
                 connection.request(method, root + route, data, self._headers)
                 response = connection.getresponse()
             with response:
-                self._accept(response, latest=route.startswith("/v1/maps/latest"))
+                self._accept(response, known, latest=route.startswith("/v1/maps/latest"))
                 return take(response)
 
     def _time_for(self, route: str) -> float:
@@ -441,12 +442,12 @@ class Client:
         except (ValueError, HTTPException) as error:
             raise InputError(f"{url!r} is not an API's address: {error}") from None
 
-    def _accept(self, response: HTTPResponse, latest: bool) -> None:
+    def _accept(self, response: HTTPResponse, known: int, latest: bool) -> None:
         with _on_the_wire():
             version = int(response.headers.get(VERSION_HEADER, 0))
         # Without the header, a 404 says that there is no map yet, and a 400 concerns no map.
-        if latest and (version or response.status in (200, 404)) and version < self.newest:
-            raise Unavailable(f"offered map {version} as the latest, after map {self.newest}")
+        if latest and (version or response.status in (200, 404)) and version < known:
+            raise Unavailable(f"offered map {version} as the latest, after map {known}")
         if response.status == 200:
             self.newest = max(self.newest, version * latest)
             return

@@ -144,3 +144,13 @@ def test_a_replica_that_works_on_a_long_answer_is_waited_for(serve, new_fleet, m
     slow, down = new_fleet(), new_fleet()
     slow.versions, down.failure = slowly, OSError("cut off")
     assert Client([serve(slow), serve(down)]).versions() == [7]
+
+
+def test_an_answer_may_be_older_than_one_that_was_asked_for_later(serve, new_fleet):
+    async def overtaken():
+        client.newest = 2
+        return await latest()
+
+    fleet = new_fleet(1)
+    latest, fleet.latest, client = fleet.latest, overtaken, Client(serve(fleet))
+    assert client.manifest().version == 1
