@@ -10,6 +10,7 @@ from hopfleet.cli import app
 from hopfleet.core.errors import InputError
 from hopfleet.net import TlsNetwork, agent_file, coordinator_file, etcd_file
 from hopfleet.net.authority import make_credentials
+from tests.support.known import known_issue
 
 
 def certificates(path):
@@ -78,3 +79,12 @@ def test_names_of_200_bytes_in_any_script_get_files_of_their_own(tmp_path):
     make_credentials(tmp_path, names)
     assert len({agent_file(tmp_path, name).read_bytes() for name in names}) == len(names)
     assert agent_file(tmp_path, names[-1]).stem == names[-1]
+
+
+@known_issue("Shared credentials cannot be revoked singly")
+def test_the_readers_token_can_be_replaced_alone(tmp_path):
+    make_credentials(tmp_path)
+    before = (path := tmp_path / "read.token").read_bytes()
+    path.unlink()
+    make_credentials(tmp_path)
+    assert path.read_bytes() != before

@@ -56,6 +56,9 @@ class Crashes:
         barred = [Prefix(job.targets.address[each].tobytes(), 128) for each in self._given_up]
         return replace(job, blocklist=(*job.blocklist, *barred)) if barred else job
 
+    def has_given_up(self, target: Address) -> bool:
+        return any(self._job.targets.address[each].tobytes() == target for each in self._given_up)
+
     def give_up(self, prober: Prober) -> None:
         for prefix in self._given_up:
             prober.note("abandoned", prefix, prefix in self._finished)

@@ -250,6 +250,8 @@ class Shard:
         names = [each.name for each in self._job.vantages]
         if vantage not in names:
             raise InputError(f"no vantage is called {vantage!r}")
+        if self._crashes.has_given_up(target):
+            raise InputError(f"{text(target)} is abandoned, and gets no probe in this round")
         if target in self.prober.blocklist:
             raise InputError(f"{text(target)} is on the blocklist")
         method = Method[self._job.settings.protocol.upper()]
