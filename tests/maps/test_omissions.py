@@ -54,3 +54,13 @@ def test_a_reply_toward_one_prefix_refutes_no_proved_silence_at_the_start(tmp_pa
     map_ = sketch.build(tmp_path)
     assert path_of(map_, 0, 0) == "* * 3! 4!"
     assert not map_.manifest.missing.vantages
+
+
+def test_a_vantage_that_never_came_back_to_compare_a_member_is_named(tmp_path):
+    sketch = Sketch(2, vantages=2)
+    for vantage in 0, 1:
+        sketch.route(vantage, 0, [10 + vantage, 2, 3])
+        sketch.add("forgone", 1, vantage, False)
+    sketch.add("members", 1, 0)
+    sketch.add("forgone", 1, 0, True)
+    assert sketch.build(tmp_path).manifest.missing.vantages == {"v1": "lost_paths"}

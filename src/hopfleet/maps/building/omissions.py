@@ -127,10 +127,13 @@ def _left_out(index: ix.Index, vantage_count: int, cut_off: Array) -> Array:
 
 
 def _stayed_away(index: ix.Index, vantage_count: int, forgone: pa.Table) -> Array:
-    """The vantages whose work on some tree was given up, and never made up."""
+    """The vantages whose work on some tree or member was given up, and never made up."""
     prefix, vantage, made_up = (column.to_numpy() for column in forgone.columns)
     rows = last_rows(ix.pair_key(prefix.astype(np.int64), vantage))
-    rows = rows[~made_up[rows] & np.isin(prefix[rows], index.prefixes.tree)]
+    tree = index.prefixes.tree
+    rows = rows[
+        ~made_up[rows] & np.isin(prefix[rows], np.append(tree, np.flatnonzero(tree != NONE)))
+    ]
     return np.bincount(vantage[rows], minlength=vantage_count) > 0
 
 

@@ -1,10 +1,10 @@
 """Paths from vantages that were away while a tree was traced, by this shard or a predecessor."""
 
+import math
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
-from functools import partial
 from itertools import chain, product
 from typing import NamedTuple
 
@@ -25,8 +25,10 @@ from hopfleet.planner.steps.spanning import Spanning
 from hopfleet.planner.steps.spines import Spines
 from hopfleet.planner.tracing.tracer import Tracer
 
-# Vantages. In a larger fleet a prefix is seldom compared with its tree from any given one.
-COMPARING_FLEET = 25
+# Vantages. In a larger fleet a prefix is seldom compared with its tree from any given one. So a
+# sample of each class is compared, and speaks for it.
+SMALL_FLEET = 25
+MOST_SAMPLED = 256  # prefixes, had the whole fleet been away
 
 
 class _Lead(NamedTuple):
@@ -52,13 +54,20 @@ class _Lack:
 
 
 class Absentees:
-    def __init__(self, tracer: Tracer, spanning: Spanning, spines: Spines, saved: Findings) -> None:
+    def __init__(
+        self,
+        tracer: Tracer,
+        spanning: Spanning,
+        spines: Spines,
+        saved: Findings,
+        outdate: Callable[[Iterable[int]], None],
+    ) -> None:
         self._tracer, self._spanning, self._spines = tracer, spanning, spines
         self._lacks: list[_Lack] = []
         self._classes: dict[int, _Lack] = {}  # by prefix
-        self._table = Table(tracer)
-        self._compares = len(tracer.graph.vantages) <= COMPARING_FLEET
-        for lack in _inherited(saved, len(tracer.graph.vantages), with_members=self._compares):
+        self._table, self._outdate = Table(tracer), outdate
+        self._fleet = len(tracer.graph.vantages)
+        for lack in _inherited(saved, self._fleet):
             self._add(lack)
         rows = saved["forgone"].to_pylist()
         made_up = {(row["prefix"], row["vantage"]): row["made_up"] for row in rows}
@@ -69,10 +78,10 @@ class Absentees:
         absent = {n for n, start in enumerate(starts) if start not in route.tree.ingresses}
         absent = {n for n in absent if (route.tree.prefix, n) not in self._spanning.blind}
         leads = [_Lead(t.prefix, t.goal.address if t.goal else None, t.ending) for t in route.trees]
-        trees = {lead.prefix for lead in leads} if self._compares else ()
+        trees = {lead.prefix for lead in leads}
         members = {
             _Lead(prefix, end.last_hop, end.ending): tree
-            for prefix, (tree, end) in (route.joined.items() if trees else ())
+            for prefix, (tree, end) in route.joined.items()
             if prefix != tree and tree in trees
         }
         self._add(_Lack(absent, leads, members))
@@ -116,17 +125,13 @@ class Absentees:
 
         async def fill(lack: _Lack) -> None:
             back = lack.vantages & present
-            pairs = set(product(lack.prefixes, back))
-            owed = prober.forgone & pairs
-            prober.forgone.difference_update(owed)
+            prober.forgone.difference_update(owed := self._forgone(lack, back))
             strangers = await self._fill(lack, back)
-            lack.leads = [lead for lead in lack.leads if lead not in strangers]
-            lack.members = {k: tree for k, tree in lack.members.items() if k not in strangers}
-            width = min(len(strangers), constants.FIRST_WALKS)
-            await self._tracer.tasks.each(strangers, partial(self._set_apart, present), width)
+            is_sampled = strangers and self._fleet > SMALL_FLEET
+            self._outdate([lack.leads[0].prefix] if is_sampled else strangers)
             lack.vantages -= back
             lack.tries.update(back.intersection(prober.alive))
-            failed = {vantage for _, vantage in prober.forgone & pairs}
+            failed = {vantage for _, vantage in self._forgone(lack, back)}
             for prefix, vantage in sorted(owed):
                 if vantage in failed:
                     prober.forgone.add((prefix, vantage))
@@ -136,6 +141,12 @@ class Absentees:
         lacks = [lack for lack in self._lacking() if not present.isdisjoint(lack.vantages)]
         lacks = [lack for lack in lacks if not (is_early and lack.tries)]
         await self._tracer.tasks.each(lacks, fill, min(at_once, len(lacks)))
+
+    def _forgone(self, lack: _Lack, vantages: set[int]) -> set[tuple[int, int]]:
+        forgone, prefixes = self._tracer.prober.forgone, set(lack.prefixes)
+        if len(prefixes) * len(vantages) < len(forgone):  # either may run to millions
+            return forgone.intersection(product(prefixes, vantages))
+        return {pair for pair in forgone if pair[0] in prefixes and pair[1] in vantages}
 
     async def prove_ways_out(self, bad: Iterable[int]) -> None:
         """No tree has the links that lead from a bad vantage to whatever blinds it."""
@@ -152,7 +163,7 @@ class Absentees:
                     break
                 await tracer.proving.prove(flow, hop - 1, hop)
 
-    async def _fill(self, lack: _Lack, vantages: set[int]) -> list[_Lead]:
+    async def _fill(self, lack: _Lack, vantages: set[int]) -> list[int]:
         """Trace the class again from those vantages alone. Its rows add to the written ones.
         Returns the prefixes toward which they take another way."""
         tracer, destination = self._tracer, Destination(0, constants.DOUBT)
@@ -167,25 +178,18 @@ class Absentees:
         sites = [route.own, *(route.add_site(tail, size) for tail in tails)]
         for site in sites:
             await site.written
-        if not self._compares:
-            return []
-        ends = {k.prefix: End(k.ending, k.last_hop, 0, 0) for k in (*lack.leads, *lack.members)}
+        compared = [*lack.leads[1:], *lack.members]
+        if self._fleet > SMALL_FLEET:
+            count = min(math.ceil(MOST_SAMPLED * len(vantages) / self._fleet), len(compared))
+            compared = tracer.random.sample(compared, count)
+        ends = {k.prefix: End(k.ending, k.last_hop, 0, 0) for k in compared}
         led: defaultdict[int, dict[int, End]] = defaultdict(dict)
         for lead, leader in lack.members.items():
-            led[leader][lead.prefix] = ends[lead.prefix]
+            if lead.prefix in ends:
+                led[leader][lead.prefix] = ends[lead.prefix]
         outer = [each.strangers(ends) for each in (route.comparison, route.forks)]
         inner = [route.strangers(site, led[site.tree.prefix]) for site in sites]
-        found = await tracer.tasks.gather(outer + inner)
-        strangers = set(chain(*found))
-        return [lead for lead in (*lack.leads, *lack.members) if lead.prefix in strangers]
-
-    async def _set_apart(self, vantages: set[int], lead: _Lead) -> None:
-        """Give a prefix a whole tree, which replaces any tail that it has led."""
-        tree = self._tree(Destination(0, constants.DOUBT, is_afresh=True), lead)
-        await self._spanning.span(tree, sorted(vantages))
-        route = Route(self._tracer, self._spines, self._table, tree, 1)
-        await route.own.written
-        self.note(route)
+        return list(chain(*await tracer.tasks.gather(outer + inner)))
 
     def _tree(self, destination: Destination, lead: _Lead, base: Tree | None = None) -> Tree:
         graph, goal = self._tracer.graph, None
@@ -195,13 +199,13 @@ class Absentees:
         return Tree(graph, destination, lead.prefix, goal, base, ending=lead.ending)
 
 
-def _inherited(saved: Findings, vantages: int, *, with_members: bool) -> list[_Lack]:
+def _inherited(saved: Findings, vantages: int) -> list[_Lack]:
     bases = dict(zip(*(column.to_pylist() for column in saved["trees"].columns), strict=True))
     tails: defaultdict[int | None, list[int]] = defaultdict(list)
     for tree, base in bases.items():
         tails[base].append(tree)
 
-    wanted = saved["members"]["prefix"] if with_members else saved["trees"]["tree"]
+    wanted = saved["members"]["prefix"]
     wanted = pa.chunked_array([*wanted.chunks, *saved["trees"]["tree"].chunks], wanted.type)
     ends = saved["ends"].filter(pc.is_in(saved["ends"]["prefix"], wanted))
     leads = {
@@ -217,7 +221,7 @@ def _inherited(saved: Findings, vantages: int, *, with_members: bool) -> list[_L
     joined = dict(zip(grouped["tree"].to_pylist(), grouped["vantage_distinct"], strict=True))
 
     members: defaultdict[int, dict[_Lead, int]] = defaultdict(dict)  # by base
-    rows = saved["members"].to_pylist() if with_members else []
+    rows = saved["members"].to_pylist()
     for prefix, tree in {row["prefix"]: row["tree"] for row in rows}.items():
         if prefix != tree and prefix in leads and tree in bases:
             members[tree if bases[tree] is None else bases[tree]][leads[prefix]] = tree

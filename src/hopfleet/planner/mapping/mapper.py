@@ -41,7 +41,7 @@ class Mapper:
         self.tracer, self.census, self.outdate = tracer, census, outdate
         self._crew = crew = Crew(tracer, census, Spanning(tracer), Spines(tracer), placed, outdate)
         self.leads = crew.leads
-        self.absentees = Absentees(tracer, crew.spanning, crew.spines, saved)
+        self.absentees = Absentees(tracer, crew.spanning, crew.spines, saved, outdate)
         self._targets, self._replaces = targets, replaces
         self._count = self._sorted = self._done = 0  # blocks
         self._blocks = Group(tracer.tasks)
