@@ -14,7 +14,9 @@ from hopfleet.lab.simulator import Conditions, Incident, Mishap
 from hopfleet.maps.explain import detailed_route
 from hopfleet.maps.reader import Map
 from hopfleet.planner.allowance import Allowance
+from hopfleet.planner.census.appeals import Appeals
 from hopfleet.planner.probing import Flows
+from hopfleet.shard.notebook import to_findings
 from tests.support.census import Count
 from tests.support.scripted import Round
 
@@ -178,8 +180,9 @@ def test_nor_of_one_that_a_single_vantage_met(disturb, tmp_path, kind, vantage):
     check_map(drawing, network, tmp_path)
 
 
+@pytest.mark.parametrize("is_taken_over", [False, True])
 @pytest.mark.parametrize("kind", KINDS)
-def test_a_later_reply_from_beyond_an_end_withdraws_it(disturb, kind):
+def test_a_later_reply_from_beyond_an_end_withdraws_it(disturb, kind, is_taken_over):
     """The outage outlasts the census. Its router is the true last hop of 100 other prefixes."""
     drawing = Drawing().sites("core agg", 1, 100, [Fate.DARK])
     network = as_one_origin(drawing.sites("core agg pop edge", 1, 30, [Fate.DARK]))
@@ -192,6 +195,9 @@ def test_a_later_reply_from_beyond_an_end_withdraws_it(disturb, kind):
         flow = Flows(count.job, Random(0)).draw(0, 110, 0, roam=False)
         for hop in range(1, 7):
             census.vantages.heard(flow, await prober.probe(flow, hop, (), ("walk",)))
-        assert await census.appeals.decide() == set(range(100, 130))
+        appeals = census.appeals
+        if is_taken_over:
+            appeals = Appeals(census._context, to_findings(prober.rows), count.ends)
+        assert await appeals.decide() == set(range(100, 130))
 
     prober.run(walk())

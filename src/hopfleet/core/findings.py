@@ -27,7 +27,7 @@ class Purpose(IntEnum):
     MAP = 0
     ALIAS = 1
     SAMPLE = 2  # full traces and repeats that test the paths, and so stay out of them
-    LINK = 3  # past a target that is a router's own address, where no path leads
+    LINK = 3  # bears on links, but on no path: as past a target that is a router's own address
 
 
 class Ending(IntEnum):
@@ -139,6 +139,8 @@ SCHEMAS: dict[str, pa.Schema] = {
     "retraced": _schema(prefix=_U32, id=pa.int64()),
     # The silences, refusals and loops from before this time have been asked about again.
     "rechecked": _schema(time=pa.float64()),
+    # This vantage has drawn a reply from beyond the prefix's end, which a successor tests again.
+    "passed": _schema(prefix=_U32, vantage=_U16),
     # An end rests on this vantage alone, as no second opinion came.
     "alone": _schema(vantage=_U16),
     # The last hop of these prefixes was cleared by few witnesses, who were only these vantages.

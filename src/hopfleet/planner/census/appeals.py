@@ -29,6 +29,9 @@ class Appeals:
         self._refusals = Refusals(context, saved)
         self._tries: Counter[int] = Counter()  # by vantage
         self._passed: dict[Hashable, tuple[int, End, int]] = {}  # a prefix, its end, and by whom
+        for row in saved["passed"].to_pylist() if "passed" in saved else ():
+            if end := ends.get(prefix := row["prefix"]):
+                self._passed[self._place(prefix, end)] = prefix, end, row["vantage"]
         for row in saved["few_witnesses"].to_pylist() if "few_witnesses" in saved else ():
             own = {prefix: ends[prefix] for prefix in row["prefixes"] if prefix in ends}
             if own and (away := set(range(len(context.job.vantages))).difference(row["present"])):
@@ -44,7 +47,9 @@ class Appeals:
         self._refusals.hear(flow, reply)
         end = self._context.ends.get(flow.prefix)
         if end and end.last_hop and _is_from_beyond(end, flow, reply):
-            self._passed[self._place(flow.prefix, end)] = flow.prefix, end, flow.vantage
+            if (place := self._place(flow.prefix, end)) not in self._passed:
+                self._context.prober.note("passed", flow.prefix, flow.vantage)
+            self._passed[place] = flow.prefix, end, flow.vantage
 
     def forget(self, prefixes: Container[int]) -> None:
         """These are traced again."""
@@ -62,7 +67,7 @@ class Appeals:
 
         async def test_passage(passage: tuple[int, End, int]) -> None:
             prefix, end, vantage = passage
-            if context.ends[prefix] is end and not await self._still_loops(prefix, end):
+            if context.ends.get(prefix) == end and not await self._still_loops(prefix, end):
                 others = together[self._place(prefix, end)]
                 if not (moved := await self._find_moved(prefix, others)):
                     is_stop = vantage != end.vantage and await self._pass({prefix: end}, {vantage})

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field, replace
 from random import Random
 
 from hopfleet.core.addresses import Address
+from hopfleet.core.findings import Purpose
 from hopfleet.core.probes import Result
 from hopfleet.core.tasks import Task
 from hopfleet.planner import constants
@@ -96,6 +97,7 @@ class Vantages:
 
     async def _check(self, flow: Flow, record: _Record) -> bool:
         prober, flow = self._prober, replace(record.flow or flow, results={}, rank=0)
+        flow.purpose = Purpose.LINK  # its path may have been traced long ago
         first = record.nearest[0] if record.nearest else 1
         if record.nearest and prober.heat(record.nearest[1]) > constants.SPARED_HEAT:
             # All would wait in its queue.

@@ -6,12 +6,13 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 from hopfleet.core.addresses import Address
-from hopfleet.core.findings import LimitKind
+from hopfleet.core.findings import LimitKind, Purpose
 from hopfleet.core.probes import Method
 from hopfleet.core.tasks import Task
 from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Asker, Context, Unheard
 from hopfleet.planner.census.opinions import Opinion
+from hopfleet.planner.census.trace import Trace
 from hopfleet.planner.census.view import View
 from hopfleet.planner.census.way_back import way_to
 from hopfleet.planner.probing import Unsent
@@ -158,7 +159,7 @@ class Views:
 
         async def look() -> bool:
             for prefix in self._elsewhere():
-                control, hop = opinion.view.asker.new_trace(prefix), opinion.end.hop
+                control, hop = _control(opinion.view, prefix), opinion.end.hop
                 hops = range(hop + 1, hop + 1 + constants.SHORT_LOOK)
                 with suppress(Unsent, Unheard):
                     await opinion.view.asker.ask(control, hops, "control")
@@ -201,7 +202,7 @@ class Views:
         if end.hop <= constants.OWN_HOPS or not elsewhere:
             return end.hop <= constants.OWN_HOPS
         for prefix in elsewhere:
-            control = view.asker.new_trace(prefix)
+            control = _control(view, prefix)
             with suppress(Unsent, Unheard):
                 for _ in range(constants.PROBE_TRIES):  # or one lost reply would clear a stop
                     await view.asker.ask(control, [end.hop], "control")
@@ -211,3 +212,10 @@ class Views:
             if likeliest_end(control).last_hop != end.last_hop:
                 return False
         return True
+
+
+def _control(view: View, prefix: int) -> Trace:
+    """Toward another block, whose paths may be traced long before or after, by any shard."""
+    trace = view.asker.new_trace(prefix)
+    trace.flow.purpose = Purpose.LINK
+    return trace
