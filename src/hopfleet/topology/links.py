@@ -29,8 +29,11 @@ class Links(Generic[Node]):
         return near in self.fars and not self.fars[near].isdisjoint(self.nears.get(far, _NOTHING))
 
     def leads_back(self, near: Node, far: Node) -> bool:
-        """Whether the pair closes a loop of two or three addresses."""
-        return near in self.fars.get(far, _NOTHING) or self.is_shortcut(far, near)
+        """Whether the pair closes a loop of two or three routers. The first way from `far` to
+        `near` may be known only by another address, with a successor in common."""
+        after = self.fars.get(far, _NOTHING)
+        is_back = any(not after.isdisjoint(self.fars[each]) for each in self.nears.get(near, ()))
+        return is_back or self.is_shortcut(far, near)
 
     def shortcuts_past(self, near: Node, far: Node) -> Iterator[tuple[Node, Node]]:
         """The links that are shortcuts because of this one."""
