@@ -98,5 +98,6 @@ class Departures:
         if not (result and result.outcome is Outcome.TIME_EXCEEDED):
             return result
         old, new = sent.responder or b"", result.responder or b""
-        is_same = new == old or (new in self._bundle(old) and not self._is_newer(new, old))
+        bundle = self._bundle(old)
+        is_same = new == old or (new in bundle and not any(self._is_newer(k, old) for k in bundle))
         return None if is_same else result

@@ -58,13 +58,15 @@ class Rerouting:
         for tree, gained in gains.items():
             rows = _firsts(self._answers.of(tree), "responder")
             drawn = self._draw(rows, max(DRAWN, int(DRAWN_SHARE * len(gained))))
-            self._examine(tree, np.append(self._suspects(tree, self._changes), drawn))
+            suspects = self._suspects(tree, self._changes)
+            self._examine(tree, np.append(suspects, self._with_unheard(drawn, rows, tree)))
 
     def check_members(self, by_class: dict[int, Array]) -> None:
         """A path also lists its own pair's answers, which may be older than its tree, or newer."""
 
         async def check(tree: int, rows: Array) -> None:
-            if await self._first_moved(self._draw(_firsts(rows, "responder"), DRAWN)) is not None:
+            drawn = self._with_unheard(self._draw(_firsts(rows, "responder"), DRAWN), rows, tree)
+            if await self._first_moved(drawn) is not None:
                 self._repairer.set_aside(tree)
 
         for each in by_class.items():
@@ -117,6 +119,14 @@ class Rerouting:
         cool = (row for row in order if is_unheard[row] or prober.heat(routers[row]) <= most)
         drawn: Array = rows[list(islice(cool, count))]
         return drawn
+
+    def _with_unheard(self, drawn: Array, rows: Array, tree: int) -> Array:
+        """Once some route has changed, a sample will not do: each router that has not answered
+        since the tree's last answer is asked."""
+        if not self._changes:
+            return drawn
+        unheard = self._unheard(set(rows["responder"].tolist()), _last(self._answers.of(tree)))
+        return _firsts(np.append(drawn, rows[np.isin(rows["responder"], unheard)]), "responder")
 
     def _examine(self, tree: int, rows: Array) -> None:
         revision = self._answers.revisions[tree]
