@@ -22,10 +22,13 @@ Silences at the start of a path, and beside a router without an address of its o
 
 Whoever believes a silence saves its flow in `silences`. `planner/changes/gaps.py` reads those rows back, asks each flow again 40 s later, and shares the verdict in `gaps`.
 The builder publishes only gaps that have lasted. Every shard traces again the trees that show one that fell, and stays until all are decided.
-A flow whose vantage has left cannot bear its gap out, so others prove it anew.
+If its vantage has left, another one finds a flow across it. A gap that nobody could ask again is an `unknown` hop.
 
 This replaces `Proving._ask_again`, `Repairs._prove_gaps` and the builder's rule for gaps toward outdated prefixes.
 A cancel also withdraws `reached` ends behind a silence, and the ends and trees whose repair was still due.
+
+An independent test found two faults in the first version. A vantage that left made its gaps fall, and the repairs took its finished paths away.
+And a cancel dropped each step across a young gap, with the proved hops on both sides.
 
 Not built: splicing the new links into old trees in the builder. It needs no probes, but a search that stopped at the gap would stay cut short.
 

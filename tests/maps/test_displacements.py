@@ -2,6 +2,7 @@
 
 import pytest
 
+from hopfleet.core.findings import RECHECK, Purpose
 from tests.maps.test_branches import infer, measure, one_router
 from tests.support.maps import Sketch, path_of
 
@@ -33,3 +34,24 @@ def test_a_reopened_proof_adds_no_later_route_to_a_finished_tree(tmp_path, after
     map_ = sketch.build(tmp_path)
     for vantage in 0, 1:
         assert set(path_of(map_, vantage, 0).split()[2].strip("!").split("|")) == listed
+
+
+@pytest.mark.parametrize(("again", "listed"), [(30, {"30", "31", "32"}), (31, {"32"})])
+def test_nor_any_link_of_a_bundle_whose_flows_were_dealt_anew(tmp_path, again, listed):
+    sketch = Sketch()
+    one_router(sketch, 30, 31, 32)
+    measure(sketch, 0, *([1, 2, link, 50, 6] for link in (30, 31, 32)))
+    infer(sketch, 1, [11, 2, 32, 50, 6, 7])
+    sketch.hop(0, 0, 3, 30, flow=77)
+    sketch.hop(0, 0, 3, again, flow=77, step=RECHECK, purpose=Purpose.SAMPLE)
+    assert set(path_of(sketch.build(tmp_path), 1, 1).split()[2].split("|")) == listed
+
+
+def test_nor_a_link_that_no_prefix_has_met_beside_another(tmp_path):
+    sketch = Sketch()
+    one_router(sketch, 30, 31)
+    for tree, link in enumerate([30, 31]):
+        measure(sketch, tree, [1, 2, link, 50, 6])
+        sketch.join(tree, 1, [11, 2])
+    map_ = sketch.build(tmp_path)
+    assert [path_of(map_, 1, tree) for tree in (0, 1)] == ["11 2 30 50 6", "11 2 31 50 6"]

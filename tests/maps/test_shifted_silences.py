@@ -101,3 +101,9 @@ def test_a_loops_later_turn_does_not_make_the_list_follow_a_detour(tmp_path):
     for hop, address in enumerate([None, 7] * 3, 4):
         sketch.hop(1, 1, hop, address)
     assert path_of(sketch.build(tmp_path), 1, 1) == "11 2 3|20 * 7|3"
+
+
+def test_a_silence_is_unknown_where_the_pairs_own_way_is_longer_than_any_listed(tmp_path):
+    sketch = forked(SHORT, SHORT)
+    sketch.hop(0, 1, 8, 7)
+    assert path_of(sketch.build(tmp_path), 0, 1) == "1 2 3 ? 6 7 ? ?"

@@ -1,6 +1,7 @@
 """Routers that forward, but send no error for less long than an outage lasts. None is silent."""
 
 from dataclasses import replace
+from itertools import product
 
 import pytest
 
@@ -74,10 +75,17 @@ def test_a_watched_pair_shows_it_too(play):
 
 @pytest.mark.parametrize("gone", range(3))
 def test_another_vantage_bears_out_the_gaps_of_one_that_has_left(play, gone):
-    leaving, n = Incident(35, Mishap.CRASH, "agent", gone, 3_600), (gone + 1) % 3
+    leaving = Incident(50, Mishap.CRASH, "agent", gone, 3_600)
     result = play(drawn().set("b#", silent=True), "", leaving).check_promises()
-    for k in range(3):
+    for n, k in product(range(3), repeat=2):
         assert result.path(n, 6 * k) == f"gw{n} up{n} core hub far a{k} * c{k} edge{k}"
+
+
+def test_a_cancel_costs_a_path_only_the_silence_that_has_yet_to_last(tmp_path):
+    network = (drawing := drawn().set("b#", silent=True)).network()
+    result = Round(network, network.job(), tmp_path, drawing.names, limit_s=50)
+    assert result.path() == "gw0 up0 core hub far a0 ? c0 edge0"
+    assert not result.run.manifest.missing.vantages
 
 
 @pytest.mark.parametrize("quiet", ["edge0 edge1 b2", "gw0 up0"])

@@ -21,7 +21,7 @@ from hopfleet.maps.building.branching.learning import with_branches
 from hopfleet.maps.building.common_sources import CommonSources
 from hopfleet.maps.building.compact import AddressBook
 from hopfleet.maps.building.delays import LabelSwitches, find_delays
-from hopfleet.maps.building.displacements import without_displaced
+from hopfleet.maps.building.displacements import redealt, unbalanced, without_displaced
 from hopfleet.maps.building.estimate import estimate
 from hopfleet.maps.building.hops import Tally, find_witnesses, write_hops
 from hopfleet.maps.building.links import judge, lasted_gaps, unsettled_gaps
@@ -119,7 +119,9 @@ def build(
         def write_draft(draft: ix.Index) -> dict[str, pa.Table]:
             ix.write_fleet(out_dir, job)
             draft = replace(draft, delays=find_delays(draft, switches.heard, pool))
-            draft = replace(draft, times=find_times(draft.replies, draft.refusals))
+            draft = replace(
+                draft, times=find_times(draft.replies, draft.refusals, draft.overshoots.key)
+            )
             ix.write_index(out_dir, draft, pool)
             write_limits(out_dir, found["limits"])
             tables = _write_tables(out_dir, draft, book, labels, cancelled)
@@ -142,7 +144,8 @@ def build(
         announced = aside.submit(lambda: announcements.of_interfaces)
         interfaces = _interfaces(with_listed_locals(bare.addresses, job.inventory), book, job)
         index = with_branches(bare, identity, pool)
-        index = without_displaced(index, book.ids(found["displaced"]["address"]))
+        displaced = book.ids(found["displaced"]["address"]), redealt(index, tally.changes)
+        index = without_displaced(index, np.concatenate([*displaced, unbalanced(index)]))
         if job.settings.protocol == "tcp":
             index = withdraw_proxied_arrivals(index)
         index = with_traces(index, own.traces())
@@ -198,9 +201,8 @@ def _index(
     vouching = pool.submit(withdraw_unheard_ends, prefixes, tally.replies)
     links = judge(tally.sightings, tally.habits, found, book, router)
     merges = pool.submit(find_merges, links, tally.replies)
-    silences = spines.Silences(
-        links, stand_ins, tally.sightings, unsettled_gaps(found, "silences", book)
-    )
+    unsettled = unsettled_gaps(found, book)
+    silences = spines.Silences(links, stand_ins, tally.sightings, unsettled.key)
     begun = pool.submit(spines.beginnings, found, prefixes, silences, book)
     onward = pool.submit(spines.onward, found["onward"], prefixes, silences, book)
     crossings = pool.submit(spines.crossings, begun, onward)
@@ -222,6 +224,7 @@ def _index(
         misses=tally.misses,
         dead_ends=tally.dead_ends,
         overshoots=tally.overshoots,
+        unsettled_gaps=unsettled,
         arrivals=tally.arrivals,
         links=links,
         passages=passages,

@@ -295,6 +295,13 @@ class Overshoots:
 
 
 @dataclass(frozen=True)
+class UnsettledGaps:
+    """Silences that trees took, and that were not met again after an outage's time. In order."""
+
+    key: Array = field(default_factory=_no_rows)  # the address after it, its hops
+
+
+@dataclass(frozen=True)
 class Arrivals:
     """The pairs whose target itself answered a probe of purpose MAP. In order."""
 
@@ -590,6 +597,7 @@ class Index:
     bases: Bases = field(default_factory=Bases)
     dead_ends: DeadEnds = field(default_factory=DeadEnds)
     overshoots: Overshoots = field(default_factory=Overshoots)
+    unsettled_gaps: UnsettledGaps = field(default_factory=UnsettledGaps)
     arrivals: Arrivals = field(default_factory=Arrivals)
     refusals: Refusals = field(default_factory=Refusals)
     entrances: Entrances = field(default_factory=Entrances)

@@ -1,11 +1,67 @@
-"""Links that seem parallel, though one has only taken the other's place in mid-round."""
+"""Links that seem parallel, though they served other prefixes or other times of the round."""
 
 from dataclasses import replace
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
 
+from hopfleet.core.findings import RECHECK
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import Array
+from hopfleet.maps.arcs import rows_under
+from hopfleet.maps.arrays import (
+    NONE,
+    Array,
+    distinct,
+    find,
+    hashed,
+    in_threads,
+    neighbours,
+    to_numpy,
+)
+from hopfleet.maps.building.branching.steps import tree_ranges
+from hopfleet.maps.sightings import Answers
+
+
+def changed_answers(hops: pa.Table, heard: Answers) -> Array:
+    """The keys (address, other address) that answered one probe, which a check has repeated."""
+    probe = hashed(heard.flow, heard.hop)
+    repeated = distinct(probe[to_numpy(pc.equal(hops["step"], RECHECK).fill_null(False))])
+    number = find(repeated, probe)
+    _, *changes = neighbours(
+        distinct(ix.pair_key(number, heard.responder)[(number != NONE) & (heard.responder >= 0)])
+    )
+    return distinct(ix.pair_key(*changes))
+
+
+def redealt(index: ix.Index, changes: Array) -> Array:
+    """The addresses of each bundle in which a flow has changed links. A balancer deals its flows
+    anew when a link comes or goes, and nothing tells which, or for how long."""
+    node, links = index.nodes.node, index.links
+    old, new = ix.high(changes), ix.low(changes)
+    is_steady = ~np.isin(old, links.far[links.doubt == ix.PER_PACKET])
+    moved = np.append(*(each[is_steady & (node[old] == node[new])] for each in (old, new)))
+    arc, far = ix.high(index.bundles.key), ix.low(index.bundles.key)
+    return np.compress(np.isin(arc, arc[np.isin(far, moved)]), far)
+
+
+def unbalanced(index: ix.Index) -> Array:
+    """The addresses in a bundle that no prefix has met beside another. Routing may choose among
+    them by prefix, as between two routers before one loopback."""
+    arc, far, key = ix.high(index.bundles.key), ix.low(index.bundles.key), index.responders.key
+    links = np.flatnonzero(np.bincount(arc)[arc] > 1)
+    links = np.sort(ix.pair_key(far[links], links))
+    met = key[: key.searchsorted(len(index.prefixes.key) << 32)]
+
+    def together(some: Array) -> Array:
+        owners, rows = rows_under(links, ix.low(some))
+        taken = ix.pair_key(ix.high(some[owners]), arc[link := ix.low(links[rows])])
+        _, which, counts = np.unique(taken, return_inverse=True, return_counts=True)
+        return distinct(link[counts[which] > 1])
+
+    parts = in_threads(together, (met[rows] for rows in tree_ranges(met)[0]))
+    found: Array = np.setdiff1d(ix.high(links), far[np.concatenate([*parts])])
+    return found
 
 
 def without_displaced(index: ix.Index, displaced: Array) -> ix.Index:

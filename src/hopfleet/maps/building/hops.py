@@ -27,6 +27,7 @@ from hopfleet.maps.arrays import (
     to_numpy,
 )
 from hopfleet.maps.building.compact import AddressBook
+from hopfleet.maps.building.displacements import changed_answers
 from hopfleet.maps.building.selection import Selection
 from hopfleet.maps.hops import Outdated, flow_hashes, flow_keys
 from hopfleet.maps.labels import Labels, words
@@ -59,6 +60,7 @@ class Tally:
     arrivals: ix.Arrivals
     sightings: Sightings
     habits: Habits  # by address: how often; of `wavering_from`, the union
+    changes: Array  # from `changed_answers`
     sample: pa.Table  # the results of purpose SAMPLE
 
 
@@ -76,6 +78,7 @@ class _Part:
     arrivals: Array
     sightings: Sightings
     habits: Habits
+    changes: Array
     sample: pa.Table
 
 
@@ -135,7 +138,8 @@ def _add_up(selection: Selection, parts: Iterable[_Part], book: AddressBook) -> 
     # Only the rows that get filled take memory.
     types = np.int64, np.int32, np.float32, np.uint32, np.uint32
     replies, count = ix.Replies(*(np.empty(selection.answers.sum(), each) for each in types)), 0
-    expired, misses, dead_ends, overshoots, sightings, arrivals, sample = [], [], [], [], [], [], []
+    expired, misses, dead_ends, overshoots = [], [], [], []
+    sightings, arrivals, changes, sample = [], [], [], []
     for part in parts:
         seen[part.routers] = asked[part.asked] = hosts[part.hosts] = True
         np.add.at(errors, part.errors, 1)
@@ -147,6 +151,7 @@ def _add_up(selection: Selection, parts: Iterable[_Part], book: AddressBook) -> 
         dead_ends.append(part.dead_ends)
         overshoots.append(part.overshoots)
         arrivals.append(part.arrivals)
+        changes.append(part.changes)
         sample.append(part.sample)
     replies = replies.take(slice(count))
     missed = np.concatenate(misses)
@@ -170,6 +175,7 @@ def _add_up(selection: Selection, parts: Iterable[_Part], book: AddressBook) -> 
         arrivals=ix.Arrivals(distinct(np.concatenate(arrivals))),
         sightings=merge(sightings),
         habits=habits,
+        changes=np.concatenate(changes),
         sample=pa.concat_tables(sample).combine_chunks(),
     )
 
@@ -356,5 +362,6 @@ def _write_part(
         arrivals=distinct(ix.pair_key(prefix[arrived], vantage[arrived])),
         sightings=sightings,
         habits=habits,
+        changes=changed_answers(table, heard),
         sample=sample.filter(pc.invert(pc.is_in(sample["step"], pa.array([RECHECK])))),
     )

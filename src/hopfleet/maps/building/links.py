@@ -81,8 +81,8 @@ def judge(
     limited |= named & (gap == 1) & before[identity[near]] & after[identity[far]]
     limited |= ~named & _hide_routers(identity[near], far, gap, identity, ~expired, ~expired)
     silent = seen.silences >= rules.silences_needed(least_gap[far] < gap)
-    silent |= noted & ~shortcut | np.isin(seen.key, lasted_gaps(found, book))
-    silent &= ~np.isin(seen.key, unsettled_gaps(found, "gaps", book))
+    silent |= noted & ~shortcut | np.isin(seen.key, lasted := lasted_gaps(found, book))
+    silent &= ~np.isin(seen.key, np.setdiff1d(_keys(found["gaps"], book), lasted))
 
     doubts = [
         ("per_packet", ~proven & (scrambled | wavers & named & ~expired)),
@@ -127,9 +127,12 @@ def _limited(
     return limited[identity]
 
 
-def unsettled_gaps(found: Findings, table: str, book: AddressBook) -> Array:
-    """The link keys of those in a table that have not outlasted an outage."""
-    return np.setdiff1d(_keys(found[table], book), lasted_gaps(found, book))
+def unsettled_gaps(found: Findings, book: AddressBook) -> ix.UnsettledGaps:
+    taken, lasted = (
+        ix.pair_key(*book.columns(table.select(["far", "gap"]).drop_null()).values())
+        for table in (found["silences"], found["gaps"].filter(found["gaps"]["lasted"]))
+    )
+    return ix.UnsettledGaps(np.setdiff1d(taken, lasted))
 
 
 def lasted_gaps(found: Findings, book: AddressBook) -> Array:

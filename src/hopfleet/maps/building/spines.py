@@ -14,7 +14,16 @@ from hopfleet.core.findings import Findings
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.arcs import rows_under
-from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, in_pieces, last_rows
+from hopfleet.maps.arrays import (
+    NONE,
+    Array,
+    distinct,
+    find,
+    first_rows,
+    in_pieces,
+    last_rows,
+    to_numpy,
+)
 from hopfleet.maps.building.compact import AddressBook
 from hopfleet.maps.sightings import Sightings, link_key
 from hopfleet.topology import rules
@@ -30,16 +39,14 @@ class Beginnings:
 
 class Silences:
     """Tells whether a link bears out a step's silent hops. If none does, paths are unknown.
-    So they are across the `unsettled` gaps, which may be an outage's."""
+    A step across an `unsettled` gap stays, and only those hops are unknown."""
 
     def __init__(
         self, links: ix.Links, stand_ins: ix.StandIns, seen: Sightings, unsettled: Array
     ) -> None:
         # A silence that was repeated holds even if its ends waver.
         repeated = seen.key[seen.silences >= rules.silences_needed(suspect=True)]
-        sure = np.isin(
-            link_key(links.near, links.far, links.gap), np.setdiff1d(repeated, unsettled)
-        )
+        sure = np.isin(link_key(links.near, links.far, links.gap), repeated)
         sure = sure & (links.doubt == ix.PER_PACKET) | links.were_travelled()
         self._gaps = distinct(ix.pair_key(links.gap[sure], links.far[sure]))
         # Many routers answer from one such address, so a gap elsewhere says nothing of these.
@@ -54,7 +61,7 @@ class Silences:
         near, far = (self._stand_ins.show(each[~keep]) for each in (near, far))
         is_known = find(self._gaps, ix.pair_key(gap, far)) != NONE
         is_known &= find(self._refuted, ix.pair_key(near, far)) == NONE
-        keep[~keep] = (is_known | is_first) & ~np.isin(link_key(near, far, gap), self._unsettled)
+        keep[~keep] = is_known | is_first | np.isin(ix.pair_key(far, gap), self._unsettled)
         return keep
 
     def steps(self, found: Columns) -> Columns:
@@ -137,7 +144,9 @@ def beginnings(
 ) -> Beginnings:
     steps, joins = _from_approaches(found, silences, book)
     heads, joined = _from_heads(found, silences, book)
-    joined = _take(joined, prefixes.base[ix.high(joined["key"])] == NONE)  # it has become a tail
+    trees, rows = ix.high(joined["key"]), found["trees"]
+    was_whole = np.isin(trees, to_numpy(rows["tree"].filter(rows["base"].is_null())))
+    joined = _take(joined, ~was_whole | (prefixes.base[trees] == NONE))  # or it has become a tail
     for rows in heads["previous"], joined["approach"]:
         rows[rows != NONE] += len(steps["key"])
     steps, joins = _stack(steps, heads), _stack(joins, joined)

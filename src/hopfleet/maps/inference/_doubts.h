@@ -158,6 +158,17 @@ static Columns unheard(const Listing *path) {
     return found;
 }
 
+/* The silences that may have been an outage's. */
+static Columns unsettled(const Index *ix, const Cells *cells) {
+    Columns found = 0;
+    SILENCES(column, cells) {
+        Rows run = run_at(cells, column);
+        Id far = cells->at[run.stop];
+        if (far >= 0 && has(&ix->unsettled_gaps_key, far, count_of(run))) found |= just(column);
+    }
+    return found;
+}
+
 typedef struct {
     Columns met, placed, doubted;
 } Silences;
@@ -190,6 +201,8 @@ static Silences judge_silences(const Listing *path, const Results results[3]) {
        Its tree vouches for one only if no listed router went unheard too, and its base never. */
     Columns unreached = from_on(run_at(path->cells, furthest_hop(own->heard)).stop);
     Columns against = astray(path, own->heard);
+    /* Its flows take a way of another length than any that is listed. */
+    if (!is_complete(path->cells) && is_shifted(path, own->heard)) against = from_on(0);
     if (dead && (path->p->tree == path->p->own || unheard(path) & unreached))
         against |= dead & unreached;
     sure &= ~(dead & unreached);

@@ -36,7 +36,7 @@ typedef struct {
     X(company, key, 1) X(company, arcs, 0) X(cuts, key, 32) X(unused, key, 32)                     \
     X(wavering, key, 32) X(responders, key, 32) X(responders, flows, 0)                            \
     X(traces, key, 32) X(traces, cell, 0) X(watched, key, 32) X(watched, cell, 0)                  \
-    X(watched_ends, key, 32) X(watched_ends, is_shown, 0)
+    X(watched_ends, key, 32) X(watched_ends, is_shown, 0) X(unsettled_gaps, key, 32)
 
 typedef struct {
 #define FIELD(table, name, shift) Column table##_##name;

@@ -174,7 +174,7 @@ static Path infer(const Pair *p, const Cells *spine, const Graph *graph, bool is
         SILENCES(column, is_traced ? cells : spine) listing.planned |= just(column);
         Silences found = judge_silences(&listing, results);
         path.placed = found.placed;
-        path.doubted = is_whole ? 0 : found.doubted;
+        path.doubted = (is_whole ? 0 : found.doubted) | unsettled(p->ix, cells);
         path.measured |= found.met & ~path.doubted;
     }
     SILENCES(column, cells) {

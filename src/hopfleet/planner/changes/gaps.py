@@ -9,6 +9,8 @@ from contextlib import suppress
 from itertools import pairwise
 from typing import NamedTuple
 
+import numpy as np
+
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import RECHECK, Findings, Purpose
 from hopfleet.core.probes import Outcome, Result
@@ -18,7 +20,8 @@ from hopfleet.planner.changes.ledger import Ledger, rows_of
 from hopfleet.planner.probing import Flow, Row, Unsent
 from hopfleet.planner.tracing.proving import Gap
 from hopfleet.planner.tracing.tracer import Tracer
-from hopfleet.topology import outages
+from hopfleet.topology import ends, outages
+from hopfleet.topology.trace import Trace
 
 
 class _Silence(NamedTuple):
@@ -86,9 +89,11 @@ class Gaps:
         """Outdate those trees. A step borrows its gap from any link to the same address."""
         if self.may_strike:
             vouched = {gap[1:] for gap in self._lasted}
-            ends = {gap[1:] for gap in self._fallen} - vouched
+            lost = {gap[1:] for gap in self._fallen} - vouched
             fars = {far for _, far, _ in self._fallen}
-            trees = self._ledger.showing(fars, lambda gap: gap in self._fallen or gap[1:] in ends)
+            trees = self._ledger.showing(
+                fars, lambda gap: gap in self._fallen or gap[1:] in lost, self._prober.alive
+            )
             self._outdate(trees - self._ledger.outdated.keys())
         self._has_news = False
 
@@ -101,11 +106,13 @@ class Gaps:
         prober = self._prober
         await prober.until(outages.due(silence.since))
         heard = await self._ask_again(silence)
-        if heard:
+        if heard is None and (other := await self._find_witness(silence)):
+            heard = await self._ask_again(other)
+        elif heard:
             await self._bridge(silence)
         prober.note("gaps", *silence[:3], heard == [])
         prober.note("silences", *silence[:-1], None)
-        if heard != []:  # its search may have stopped at the gap, or a watched trace may show it
+        if heard:  # its search may have stopped at the gap, or a watched trace may show it
             self._outdate([silence.prefix])
 
     async def _ask_again(self, silence: _Silence) -> list[Result] | None:
@@ -130,6 +137,35 @@ class Gaps:
                 return [] if turns else None
             await pause
         return []
+
+    async def _find_witness(self, silence: _Silence) -> _Silence | None:
+        """Another flow across it, as when its own vantage has left."""
+        tracer, [tree] = self._tracer, self._ledger.classes(np.array([silence.prefix])).tolist()
+        passing = self._ledger.passing({*filter(None, silence[:2])}, tree)
+        vantages = [each for each in tracer.vantages.trusted() if each in passing or not passing]
+        for _ in range(constants.SILENCE_TRIES if vantages and silence.far else 0):
+            flow = tracer.flows.draw(tracer.random.choice(vantages), silence.prefix, 0)
+            flow.purpose = Purpose.SAMPLE
+            with suppress(Unsent):
+                if first := await self._find_gap(flow, silence):
+                    hops = [hop - silence.hops[0] + first for hop in silence.hops]
+                    return silence._replace(
+                        vantage=flow.vantage, target=flow.target, flow=flow.number, hops=hops
+                    )
+        return None
+
+    async def _find_gap(self, flow: Flow, silence: _Silence) -> int | None:
+        """The hop at which it begins on a flow's way."""
+        trace = Trace.of(flow.vantage, flow.target, ())
+        for hop in range(1, constants.LONGEST_PATH):
+            await self._tracer.ask(flow, hop, (), RECHECK)
+            if flow.results[hop].responder == silence.far and hop - trace.top - 1 == silence.gap:
+                return trace.top + 1
+            trace.take(flow.results[hop])
+            trace.turn = ends.find_turn(trace, look=1)
+            if ends.has_ended(trace, silence.gap + constants.SHORT_LOOK):
+                break
+        return None
 
     async def _bridge(self, silence: _Silence) -> None:
         """Prove the links that take its place, so that later walks do not infer it."""

@@ -1,7 +1,7 @@
 """What a shard has concluded so far, read back from its batches, and what rests on what."""
 
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -131,8 +131,11 @@ class Ledger:
             ids = heads["parent"].unique()
         return found
 
-    def showing(self, fars: set[Address | None], counts: Callable[[Gap], bool]) -> set[int]:
-        """The written trees whose spines cross a gap that `counts`, to one of these addresses."""
+    def showing(
+        self, fars: set[Address | None], counts: Callable[[Gap], bool], vantages: Sequence[int]
+    ) -> set[int]:
+        """The written trees whose spines cross a gap that `counts`, to one of these addresses.
+        Only the heads of these `vantages` are read."""
         shown, steps = self._shown, dict[int, set[Address]]()
         names = [*filter(None, fars), *(name for name in shown if shown[name] in fars)]
 
@@ -152,6 +155,7 @@ class Ledger:
                 found.add(tree)
 
         heads = self.where("heads", "address", names).filter(has_gap)
+        heads = heads.filter(np.isin(to_numpy(heads["vantage"]), vantages))
         parents = self.where("heads", "id", heads["parent"].unique())
         before = dict(rows_of(parents.select(["id", "address"])))
         rows = rows_of(heads.select(["id", "parent", "address", "gap"]))

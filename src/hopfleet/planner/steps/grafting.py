@@ -173,6 +173,11 @@ async def _enter(
         )
         if wave.whole:
             tail.missed_ingresses.add(ingress)
+    # Behind gateways without an address, one vantage's way serves no other.
+    starts = {place: base.next.get(vantages[place[0]].node) for place in places}
+    lone = [k for k, arcs in starts.items() if arcs and arcs[0].between]
+    lone = [k for k in lone if not _meets(base, tail, vantages[k[0]].node)]
+    await tracer.tasks.gather(attempt(place, is_aimed=False) for place in lone)
 
 
 def _meets(base: Tree, tail: Tree, node: Node) -> bool:

@@ -6,6 +6,7 @@ from hopfleet.core.addresses import Address
 from hopfleet.planner import constants
 from hopfleet.planner.model.graph import THE_TARGET, Arc, Interface, Node, stand_in
 from hopfleet.planner.model.tree import Tree
+from hopfleet.planner.tracing.proving import router_of
 from hopfleet.planner.tracing.tracer import Tracer
 
 
@@ -41,20 +42,29 @@ class Spines:
         return shown | written
 
     def write_tail(self, tail: Tree, base: Tree, shown: set[Interface]) -> None:
-        """A path leaves the base at the first of its interfaces that the tail has a step for."""
+        """A path leaves the base at the first of its interfaces that the tail has a step for.
+        One that leaves it before any, at a gateway without an address, gets a head of its own."""
         tail.refresh()
         if tail.destination.is_afresh:
             self._erase(tail)
         written: set[Interface] = set()
         for interface in [each for node in tail.next for each in node.interfaces if each in shown]:
             self._write_onward(tail, interface, written)
+        for start in [each for each in base.ingresses if each.node in tail.next]:
+            if self._lacks_gateway(vantage := self._vantages[start]):
+                joined = self._write_head(tail, start, vantage, {}, set())
+                self._write_onward(tail, joined or self._end, written)
         self._note("trees", tail.prefix, base.prefix)
+
+    def _lacks_gateway(self, vantage: int) -> bool:
+        return vantage in self._gateways and not router_of(self._gateways[vantage])
 
     def _erase(self, tree: Tree) -> None:
         """Take back what has been written under its id."""
         self._note("onward", tree.prefix, None, None, 0)
-        for vantage in () if tree.base else self._vantages.values():
-            self._note("joins", tree.prefix, vantage, -1)
+        for vantage in self._vantages.values():
+            if not tree.base or self._lacks_gateway(vantage):
+                self._note("joins", tree.prefix, vantage, -1)
 
     def _write_head(
         self,
