@@ -19,9 +19,18 @@ It took three steps.
 | none | 80 |
 | each block's prefixes get 48 comparisons at hop 2 | 40 |
 | each tree measures hop 2 from every vantage, where its walk inferred it | 40 to 60 |
-| where classes differ there, each sends 12 flows over each such gateway | 0, in three runs |
+| the map lends no link of a bundle that no prefix has met beside another | 0 |
 
-The last is needed since two routers between the same gateway and loopback pass for parallel links, which the map lends to both classes unless enough flows keep off one.
+The last is needed since two routers between one router and a loopback pass for parallel links. At first each class sent 12 flows there, to veto the other's link.
+That cured this case, but not the same at hop 3, or between origins. On two generated maps the rule costs no branch recall.
+
+Drawn networks of that kind showed three more blind spots, and all are closed:
+
+- A prefix passed with any address of such a bundle. It now needs one that its tree has met.
+- A small origin's inner hops were only sampled. Each prefix is now asked at all of them.
+- A class's new tree inferred its way through the very router that its prefix was seen to avoid. Those steps are now measured.
+
+Of 40 such networks 21 had wrong paths before. Of 30 new ones 3 still do.
 
 ## Test
 

@@ -23,7 +23,6 @@ from hopfleet.planner.probing import Unsent
 from hopfleet.planner.steps.past_targets import look_past_targets
 from hopfleet.planner.steps.spanning import Spanning
 from hopfleet.planner.steps.spines import Spines
-from hopfleet.planner.steps.uplinks import count_uplinks
 from hopfleet.planner.tracing.leads import Leads, note_ends
 from hopfleet.planner.tracing.tracer import Stage, Tracer
 
@@ -128,10 +127,6 @@ class Origin:
             await recalled
         for route in self.routes:
             await route.own.written
-        if any(k.place.hop <= constants.OWN_HOPS for each, *_ in self._homes for k in each.tests):
-            await self._tracer.tasks.gather(
-                count_uplinks(self._tracer, k.tree) for k in self.routes
-            )
         for prefix in chain(*self._waiting.values()):  # each leads a tree, and so can lead no other
             if prefix not in self._joined:
                 self._tracer.prober.note("members", prefix, prefix)

@@ -107,6 +107,9 @@ class Comparison:
 
     def take_in(self, difference: Difference) -> None:
         """Walks guess least well where their prefix was seen to differ from another tree."""
+        self._tree.avoided.update(
+            k.place.likely[0] for k in difference.tests if not k.place.branches
+        )
         for test in difference.tests if self._contrast.mending else ():
             place = self._panel.at(test.place.vantage, test.place.hop, test.place.likely[-1])
             if test.foreign and place.usual.isdisjoint(test.foreign):

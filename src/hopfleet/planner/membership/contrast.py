@@ -19,6 +19,7 @@ from hopfleet.planner.model.graph import Interface
 from hopfleet.planner.model.tree import Tree
 from hopfleet.planner.probing import Flow, Unsent
 from hopfleet.planner.tracing.leads import note_reply
+from hopfleet.planner.tracing.long_ways import trace_back
 from hopfleet.planner.tracing.tracer import Stage, Tracer
 from hopfleet.planner.tracing.walk import Walk
 
@@ -74,6 +75,10 @@ class Contrast:
                 tracer.prober.probe(flow, place.hop + turn, footprint, (STEP, "turn"))
             if is_leader:
                 self._panel.admit(place, reply)
+                is_shifted = not place.is_mended and tree.onward(reply.node) is not None
+                if is_shifted and not tree.loops and tracer.is_steady(tree, place.vantage):
+                    own = replace(flow, results={place.hop: result})
+                    tracer.pairings.start(trace_back(tracer, tree, own, place.hop, reply))
         return reply
 
     async def ask(self, prefix: int, place: Place, flows: int) -> list[Answer]:

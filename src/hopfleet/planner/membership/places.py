@@ -11,6 +11,7 @@ import numpy as np
 from hopfleet.core.addresses import Address
 from hopfleet.maps.arrays import Array
 from hopfleet.planner import constants
+from hopfleet.planner.allowance import PREFIX_PROBES
 from hopfleet.planner.model.graph import Arc, Interface, Node
 from hopfleet.planner.model.tree import Tree, network_of
 from hopfleet.planner.probing import Footprint
@@ -136,7 +137,9 @@ class _Paths:
         """Interfaces that only have not differed so far may each serve prefixes of their own."""
         tree = self._tree
         owner = tree if arc.near in tree.next else tree.base or tree
-        if tree.ends_at(arc.far) or (arc.far.is_tentative and len(arc.interfaces) <= 4):
+        is_unshared = len(arc.interfaces) > 1 and not any(k.is_balanced for k in arc.interfaces)
+        is_tentative = arc.far.is_tentative and len(arc.interfaces) <= 4
+        if tree.ends_at(arc.far) or is_tentative or is_unshared:
             return {*arc.interfaces & owner.answered}
         return {*arc.interfaces}
 
@@ -244,8 +247,9 @@ class Panel:
         random = np.random.default_rng(self._tracer.random.getrandbits(64))
         if not (each := self._each):
             return prefixes[:0], []
-        most = each if self._is_inner else min(2 * self._allowance.each, MOST_STEPS)
-        if len(self._steps) <= most:
+        spare = self._allowance.each  # of which inner routers get only what small blocks have more
+        most = max(each, spare - PREFIX_PROBES) if self._is_inner else 2 * spare
+        if len(self._steps) <= min(most, MOST_STEPS):
             steps, choice = list(self._steps.values()), self._tracer.random.choice
             rooms = [self._room(at) for at, _ in self._steps]
             rows, columns = np.nonzero(random.random((len(prefixes), len(steps))) < rooms)

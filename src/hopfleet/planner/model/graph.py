@@ -77,6 +77,7 @@ class Interface:
         "after",
         "before",
         "identity",
+        "is_balanced",
         "node",
         "origin",
         "seen_by",
@@ -84,6 +85,7 @@ class Interface:
 
     def __init__(self, address: Address, identity: Address, node: Node) -> None:
         self.address, self.identity, self.node = address, identity, node
+        self.is_balanced = False  # some tree has met it beside a parallel link
         self.seen_by = 0  # a bit for each vantage
         self.origin: int | None = None  # the rank of the first block with a path that ends here
         self.before: list[Link] = []

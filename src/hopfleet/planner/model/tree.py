@@ -92,6 +92,7 @@ class Tree:
         self.early_ends: Counter[Interface] = Counter()  # flows that went no further
         self.strays = Counter[tuple[int, int, Interface | None]]()  # by place and reply
         self.answered: set[Interface] = set()
+        self.avoided: set[Interface] = set()  # by its prefix, where another tree has them
         self.precedents = b""  # the earlier trees that are most like it; see precedents.py
         self.last: LastTree | None = None  # the last map's
         self.measurers: dict[Arc, Callable[[], object]] = {}  # the walk that tries a silent one

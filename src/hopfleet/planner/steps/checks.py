@@ -2,6 +2,7 @@
 
 from contextlib import suppress
 from heapq import nlargest
+from itertools import islice
 from operator import itemgetter
 
 from hopfleet.planner import constants
@@ -13,6 +14,7 @@ from hopfleet.planner.tracing.tracer import Tracer
 from hopfleet.planner.tracing.walk import Walk
 
 _STEP = "step"
+_LEADING_IN = 3  # steps toward a router that the prefix is known to avoid, one of which is false
 _PROBES = 16  # of a small block's allowance for each check, which may go astray or need a proof
 
 
@@ -22,6 +24,7 @@ async def check_steps(tracer: Tracer, tree: Tree, prefixes: int = 0) -> None:
     measured as its `prefixes` afford."""
     tree.refresh()
     checks, known, rest = [], dict[Node, int](), []
+    avoided = {each.node for each in tree.avoided - tree.answered}
     for near, (arc, *_) in tree.next.items():
         if not near.before or tree.is_measured(arc):
             continue
@@ -33,6 +36,8 @@ async def check_steps(tracer: Tracer, tree: Tree, prefixes: int = 0) -> None:
                 checks.append(_check_step(tracer, tree, arc.links[0]))
             elif tracer.is_hot(arc.links[0].far):
                 continue
+            elif avoided and any(k.far in avoided for k in islice(tree.spine(near), _LEADING_IN)):
+                checks.append(_check_step(tracer, tree, arc.links[0]))
             elif tree.base and near in tree.base.outside and not tree.base.has(arc):
                 checks.append(_check_step(tracer, tree, arc.links[0]))  # it turns all passers off
             else:

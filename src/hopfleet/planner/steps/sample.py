@@ -94,6 +94,7 @@ class Sample:
                 await self._meet_target(flow, trace)
             else:  # its way may be one that no tree has
                 await self._proving.prove_all(flow)
+                self._proving.note_silences(flow, range(constants.LONGEST_PATH))
             return self._prober.note("full_traces", *pair)
         self._failures[pair] += vantage in self._prober.alive
         if self._failures[pair] < constants.STRIKES:

@@ -4,7 +4,6 @@ show it, nor any later hop that answers from a loopback."""
 from contextlib import suppress
 from itertools import islice
 
-from hopfleet.planner import constants
 from hopfleet.planner.model.graph import Interface, Link
 from hopfleet.planner.model.tree import Tree
 from hopfleet.planner.probing import Unsent
@@ -34,18 +33,6 @@ async def check_uplinks(tracer: Tracer, tree: Tree) -> None:
         if (arcs := tree.next.get(start.node)) and arcs[0].between[1:2] == (None,):
             checks.append(check_silence(vantage, start))
     await tracer.tasks.gather(checks)
-
-
-async def count_uplinks(tracer: Tracer, tree: Tree) -> None:
-    """Two uplinks before one loopback pass for parallel links. The map lends each to the other's
-    trees, unless enough of their flows keep off it."""
-
-    async def ask(vantage: int, uplink: Interface) -> None:
-        with suppress(Unsent):
-            await tracer.ask(tracer.flow(tree, vantage), 2, [(uplink.address, 0.9)], _STEP)
-
-    forks = [(vantage, k.far) for vantage, k in _uplinks(tree).items() if len(k.near.after) > 1]
-    await tracer.tasks.gather(ask(*each) for each in forks * constants.AIMED_TRIES)
 
 
 def _uplinks(tree: Tree) -> dict[int, Link]:

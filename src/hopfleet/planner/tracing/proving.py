@@ -192,7 +192,6 @@ class Proving:
         """The links of a flow that was asked hop by hop."""
         answered = sorted(hop for hop, result in flow.results.items() if result.responder)
         await self._prober.tasks.gather(self.prove(flow, *hops) for hops in pairwise(answered))
-        self.note_silences(flow, range(1, max(answered, default=0)))  # the map shows this very flow
 
     def note_silences(self, flow: Flow, hops: range) -> None:
         """Have those that begin at these hops asked again, an outage later."""

@@ -228,6 +228,9 @@ class Tracer:
             if is_new and tree.last and arc.near.before and arc.far.before:
                 tree.last.compare(link)
             tree.answered.add(link.far)
+            if not link.far.is_balanced and len(met := arc.interfaces & tree.answered) > 1:
+                for each in met:
+                    each.is_balanced = True
             link.cross()
             for other in tree.next[arc.near]:
                 if other is not arc and other not in arc.twins and tree.is_measured(other):
