@@ -61,7 +61,10 @@ def test_a_successor_asks_again_too(play, crash_s):
 
 
 def test_other_shards_trace_again_what_they_took_from_one(play):
-    check_whole(play(drawn(), "hub", Incident(0, Mishap.PAUSE, "shard", 1, 3), shards=3))
+    """Dark targets keep the second shard's walks back until the gap is proved."""
+    drawing = Drawing().sites("core hub b far a# edge#", 1, 6, [Fate.ANSWERS])
+    drawing.sites("core hub b far a# edge#", 1, 6, [Fate.DARK])
+    check_whole(play(drawing, "b", shards=2))
 
 
 @pytest.mark.parametrize("traits", [{"silent": True}, {"answers_from": "fe80::1"}])

@@ -202,6 +202,8 @@ class Survey:
     def follow(self, table: str, rows: Sequence[Row]) -> None:
         if table == "backlogs":
             self._backlog.follow(rows)
+        elif table == "gaps":
+            self._gaps.follow(rows)
         else:
             self._mapper.follow(table, rows)
 
