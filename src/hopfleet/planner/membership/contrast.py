@@ -136,7 +136,9 @@ class Contrast:
                 at.branches, foreign = [{*lacked}], []
             elif extras >= REPEATS:
                 at.branches, lacks = [set()], extras
-            elif extras or lacks or (lacked and place.branches):
+            elif (
+                extras or lacks or (foreign and not (turn or loops)) or (lacked and place.branches)
+            ):
                 continue
             else:
                 place.is_vain |= place.usual.isdisjoint(own)
