@@ -381,6 +381,7 @@ class Search:
                     passed.add(node)
                     if self._is_endless(node):
                         self._endless.add(node)
+                        tracer.endless.update(self._around(node))
                 last = tracer.hear(flow, flow.results[hop := max(flow.results)])
                 # A router that loops packets to itself answers at every hop, and makes no link.
                 if not last or last.node in passed or hop >= constants.LONGEST_PATH:

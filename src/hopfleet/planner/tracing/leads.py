@@ -85,7 +85,7 @@ async def _follow(
     tracer: Tracer, far: Interface, flow: Flow, hop: int, forks: Mapping[Node, _Fork]
 ) -> None:
     with suppress(Unsent):
-        if not (near := await _router_at(tracer, flow, hop - 1)):
+        if not (near := await _router_at(tracer, flow, hop - 1)) or near.node in tracer.endless:
             return
         fork = forks[near.node]
         await fork.gate.enter(0)

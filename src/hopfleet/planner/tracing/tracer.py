@@ -57,6 +57,7 @@ class Tracer:
         self.recurring = Recurring(prober, self.proving, self.pairings)
         self.tying: dict[Interface, Future[None]] = {}  # new ones, whose link some walk is finding
         self.leads: dict[Interface, Lead] = {}  # the oldest first
+        self.endless: set[Node] = set()  # toward some block, each flow meets a new next address
         self.counts = Counts(prober, self.graph, shard)
         self.stretches = Stretches(self.graph.end.node)
         self.forecast = Forecast(self.stretches)
