@@ -15,4 +15,4 @@ The share came from traces of which nearly half went to the suspect on purpose. 
 `tests/monitor/test_origins.py`, `tests/monitor/test_model.py`.
 
 ## Cost
-Up to 66 traces for an event, where there were 10. Four traces every 15 s for each open outage, and 12 a second at most for all.
+Some 35 traces for an event, where there were 10. Four traces every 15 s for each open outage, and 12 a second at most for all.

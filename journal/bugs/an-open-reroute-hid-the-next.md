@@ -10,10 +10,10 @@ The place could contradict the example.
 An open reroute silenced its classes, and was followed at one hop of one flow. Origins were merged by a shared address.
 
 ## Fix
-Each origin has its own subject, counted by a fair sample. Up to 32 of its flows, from several vantages, are traced in turn (`monitor/panels.py`). The place is where the example parts.
+Each origin has its own subject, counted by a fair sample. Up to 24 flows of each move, from several vantages, are traced in turn (`monitor/panels.py`). The place is where the example parts.
 
 ## Test
 `tests/monitor/test_origins.py`, `tests/monitor/test_model.py`.
 
 ## Cost
-A router that turns many origins gives an event for each. Four traces every 15 s for each origin that has moved since the map, and 12 a second at most for all.
+A router that turns many origins gives an event for each, up to 32. Four traces every 15 s for each origin that has moved since the map, and 12 a second at most for all.

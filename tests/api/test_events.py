@@ -88,6 +88,17 @@ def test_a_path_names_only_the_events_that_touched_it_since_its_round(url, fleet
     assert "is down" in run("path", "--vantage=v0", prefix(1), f"--api={url}")
 
 
+def test_a_link_that_the_map_lacks_touches_the_paths_of_its_way_round(url, fleet):
+    example = Example("v1", prefix(2), ip(80), (), (ip(1), ip(2), ip(70), ip(8)))
+    for state in "down", "":
+        fleet.report(change("new", state, near=ip(2), far=ip(70), example=example))
+    told = [
+        [it.kind for it in Client(url).path("v0", prefix(n)).events if it.subject == "new"]
+        for n in (0, 1)
+    ]
+    assert told == [[], ["link_up"]]
+
+
 def test_paths_and_health_are_served_while_events_cannot_be(url, fleet):
     async def no_leader(_):
         raise HopfleetError("no leader")

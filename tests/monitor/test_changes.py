@@ -44,7 +44,7 @@ FAILURES = {
     "out of a diamond into a loopback": pytest.param(
         lambda: diamond().set("B", source=Source.LOOPBACK),
         "p B",
-        marks=pytest.mark.xfail(strict=True, reason="the link before it is named"),
+        marks=known_issue("A failed link out of a diamond"),
     ),
     "toward one origin": (lambda: backbone().widen("C e0", 2), "C e0"),
     "amid loss": (lambda: backbone(loss=0.05).widen("A B", 2), "A B"),

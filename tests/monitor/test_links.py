@@ -1,11 +1,16 @@
 """A link has one state, whatever other links, maps and monitors do."""
 
+import dataclasses
+
 import pytest
 
+from hopfleet.core.addresses import text
+from hopfleet.core.job import Prefix
 from hopfleet.lab.emulator import Change, Kind
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Source
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
+from hopfleet.monitor.monitor import Chart
 from tests.monitor.scenes import FOR_GOOD_S, Scene, backbone, next_round, with_spare
 
 
@@ -92,3 +97,30 @@ def test_a_return_during_a_pause_is_first_seen_after_it(tmp_path):
     watch.is_paused = False
     event = expect(scene, watch, "up", "A B")
     assert event.last_normal < 70 and event.first_seen >= 180
+
+
+def test_a_link_is_watched_once_the_targets_of_its_flows_are_blocked(tmp_path):
+    drawing = Drawing().link("core A B C").reroute("A B", "A X B", FOR_GOOD_S)
+    scene = Scene(drawing.sites("C e# last#", 2, 20), tmp_path)
+    wires = Chart(scene.job, scene.map).wires
+    (wire,) = (
+        n
+        for n, far in enumerate(wires.far)
+        if scene.names([text(wires.baseline.address(far))]) == "B"
+    )
+    blocked = {
+        Prefix(bytes(scene.job.targets.network[it.prefix]), 48) for it in wires.flow_hops(wire)
+    }
+    watch = scene.watch(dataclasses.replace(scene.job, blocklist=tuple(blocked)))
+    for kind in "down", "up":
+        expect(scene, watch, kind, "A B")
+
+
+def test_a_link_that_answers_is_not_down_when_all_its_origins_have_moved(tmp_path):
+    drawing = Drawing().sites("core P a b e# last#", 2, 4).set("a b", echoes=True)
+    watch = (
+        scene := Scene(drawing.reroute("P a", "P Q R S T e0|e1", FOR_GOOD_S), tmp_path)
+    ).watch()
+    for ends in "b e0", "b e1":
+        watch.change(scene.fail(ends))
+    assert scene.told(watch.run(200)) == ["rerouted P Q"] * 2

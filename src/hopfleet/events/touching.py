@@ -15,6 +15,7 @@ from hopfleet.maps.drains.examples import crossing_pairs, pairs_among
 from hopfleet.maps.reader import Map
 
 MAX_TOUCHING = 20  # the latest
+BESIDE = 2  # hops from a link, within which its way round parts and rejoins
 
 _OF_LINKS = Kind.LINK_DOWN, Kind.LINK_UP
 _OF_REACH = Kind.UNREACHABLE, Kind.REACHABLE
@@ -37,6 +38,11 @@ def with_events(map_: Map, route: DetailedRoute, events: Iterable[Event]) -> Det
         if any(its not in (None, ours) for its, ours in named):
             return False
         near, far = router.get(event.near), router.get(event.far)
+        after = event.example.after if event.example and event.kind is Kind.LINK_UP else ()
+        if event.far in after and event.far not in router:  # the map has the way round it
+            at = after.index(event.far)
+            around = after[max(at - BESIDE, 0) : at], after[at + 1 : at + 1 + BESIDE]
+            return not any(map(crossed.isdisjoint, around))
         if event.far and event.kind in _OF_LINKS + _OF_REACH:  # a failure cuts both directions
             return event.far in crossed or any(far in a and near in b for a, b in pairwise(levels))
         is_passed = event.near in crossed or any(near in level for level in levels)

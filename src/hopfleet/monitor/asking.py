@@ -3,11 +3,12 @@
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
-from itertools import cycle, islice
+from itertools import chain, cycle, islice
 
 import numpy as np
 
 from hopfleet.core.addresses import Address
+from hopfleet.core.findings import Ending
 from hopfleet.core.probes import Method, Outcome, Result
 from hopfleet.maps.arrays import NONE
 from hopfleet.monitor.baseline import NO_ROUTE_CODES, End, FlowHop, flow_hops_in
@@ -22,7 +23,9 @@ REPEAT_S = 0.25
 HOPS_AT_ONCE = 4
 LOOK = 4  # silent hops that end a trace, once it is as long as the map's
 AWAY_S = 5.0  # for which a vantage is passed over, once it could not send
+SILENT_S = 60.0  # for which one silent hop will do, past a router where a whole trace has ended
 CONTROLS = 6  # probes that tell whether a vantage still hears
+FELLOWS = 32  # prefixes that are tried in place of a blocked one
 MOST_REMEMBERED = 50_000
 
 
@@ -34,6 +37,7 @@ class Asker:
         self.answers: dict[FlowHop, Address] = {}  # the latest
         self._away_until: dict[int, float] = {}
         self.sightings: dict[Address, FlowHop] = {}  # the same, the other way round
+        self._silent_until: dict[tuple[int, Address | None], float] = {}  # by origin and router
         self.inquiries = 0
 
     @contextmanager
@@ -61,9 +65,23 @@ class Asker:
         made = ((each, flows.of_key(*each[:3])) for each in dict.fromkeys(flow_hops))
         return [each for each, it in made if it.vantage in alive and it.target not in blocklist]
 
+    def unblocked(self, flow_hop: FlowHop) -> FlowHop:
+        """If its target is blocked, the same toward a prefix that is likely routed alike."""
+        baseline, blocklist = self._baseline, self._prober.blocklist
+        if baseline.flows.of_key(*flow_hop[:3]).target not in blocklist:
+            return flow_hop
+        for group in baseline.routing_class, baseline.origin:
+            fellows = np.flatnonzero((group == group[flow_hop.prefix]) & (baseline.target != NONE))
+            for n in baseline.flows.random.sample(range(len(fellows)), min(len(fellows), FELLOWS)):
+                other = baseline.flows.other(flow_hop._replace(prefix=fellows.item(n)))
+                if baseline.flows.of_key(*other[:3]).target not in blocklist:
+                    return other
+        return flow_hop
+
     def from_elsewhere(self, flow_hop: FlowHop, count: int) -> list[FlowHop]:
         """New flows toward its prefix, from other vantages as far as there are any."""
         flows, sender = self._baseline.flows, self._baseline.sender
+        flow_hop = self.unblocked(flow_hop)
         vantages = np.flatnonzero(np.isin(sender, self.senders)).tolist()
         flows.random.shuffle(vantages)
         vantages.sort(key=flow_hop.vantage.__eq__)
@@ -87,7 +105,7 @@ class Asker:
         if result is None and flow.target not in self._prober.blocklist:
             self._away_until[flow.vantage] = self._prober.now + AWAY_S
         if len(self.answers) > MOST_REMEMBERED:
-            self.answers, self.sightings = {}, {}
+            self.answers, self.sightings, self._silent_until = {}, {}, {}
         if result and result.responder and result.responder != result.target:
             self.answers[flow_hop], self.sightings[result.responder] = result.responder, flow_hop
         return result
@@ -113,12 +131,25 @@ class Asker:
             await pause
         return Counter(filter(None, answers))
 
-    async def trace(self, flow_hop: FlowHop) -> Course:
-        """A tight router would hold it up, and is asked only beside the flow hop or at the end."""
+    async def trace(self, flow_hop: FlowHop, is_brief: bool = False) -> Course:
+        """A tight router would hold it up, and is asked only beside the flow hop or at the end.
+        One that `is_brief` ends in any long silence, however long the map's path is."""
         baseline, flow = self._baseline, self._baseline.flows.of_key(*flow_hop[:3])
         listed, before = baseline.listed(flow_hop), baseline.measured(flow_hop)
         guesses = {hop: baseline.address(id) for id, hop in listed.items()} | before
         length, asked, results = max(flow_hop.hop, *guesses, 0), 0, list[Result]()
+        # A probe past such a last hop waits long or draws a scarce Unreachable, so one must do.
+        table = baseline.index.prefixes
+        is_dear = table.ending[flow_hop.prefix] in (Ending.DARK, Ending.UNREACHABLE)
+        singly_from = max(guesses, default=0) if is_dear else LONGEST_PATH
+        end = table.last_hop.item(flow_hop.prefix) if is_dear else NONE
+        origin = baseline.origin.item(flow_hop.prefix)
+
+        def is_past_the_end() -> bool:
+            last = trace.routers.get(trace.top)
+            is_end = end != NONE and baseline.router.item(end) in baseline.routers([last])
+            is_silent = self._silent_until.get((origin, last), 0.0) > self._prober.now
+            return asked > trace.top and (is_end or is_silent)
 
         spared = {
             hop
@@ -133,34 +164,58 @@ class Asker:
             results.extend(filter(None, got))
 
         trace = ends.read(flow.vantage, flow.target, results)
-        while asked < min(max(trace.top + LOOK, length), LONGEST_PATH):
-            await ask(sorted({*range(asked + 1, (asked := asked + HOPS_AT_ONCE) + 1)} - spared))
+        while asked < min(max(trace.top + LOOK, length * (not is_brief)), LONGEST_PATH):
+            first, asked = asked + 1, min(asked + HOPS_AT_ONCE, max(singly_from, asked + 1))
+            await ask(sorted({*range(first, asked + 1)} - spared))
             trace = ends.read(flow.vantage, flow.target, results, LOOK)
-            if trace.arrival or trace.refusal or trace.turn:
+            if trace.arrival or trace.refusal or trace.turn or is_past_the_end():
                 break
         await ask([hop for hop in spared if trace.top < hop <= asked])
         trace = ends.read(flow.vantage, flow.target, results, LOOK)
         # Further on, each silence is borne out by the others.
         silent = [each.hop_limit for each in results if not each.responder]
-        await ask([hop for hop in silent if hop <= trace.top + 2], PATIENT_S)
+        await ask(
+            [hop for hop in silent if hop <= trace.top + 2 * (not is_past_the_end())], PATIENT_S
+        )
         trace = ends.read(flow.vantage, flow.target, results, LOOK)
+        if trace.is_open() and not (trace.arrival or is_brief or is_past_the_end()):
+            self._silent_until[origin, trace.routers[trace.top]] = self._prober.now + SILENT_S
         hops = {h: a for h, a in trace.routers.items() if not trace.turn or h <= trace.turn[-1]}
         if (refusal := trace.refusal) and refusal.responder:
             hops.setdefault(distance(refusal), refusal.responder)
+        # A shorter way may end before all that the round heard from this flow.
+        if max(before, default=0) > trace.top:
+            before = baseline.sure(listed) | before
         last = trace.arrival or flow.results.get(trace.top)
         ending = _end_of(trace), bool(refusal), last.rtt_ms if last else None, results[-1].time
         return Course(self._wires, flow_hop, before, listed, dict(sorted(hops.items())), *ending)
 
-    async def traces(self, flow_hops: Iterable[FlowHop]) -> list[Course]:
+    async def traces(self, flow_hops: Iterable[FlowHop], is_brief: bool = False) -> list[Course]:
         """Of those that could be sent."""
 
         async def trace(flow_hop: FlowHop) -> Course | None:
             try:
-                return await self.trace(flow_hop)
+                return await self.trace(flow_hop, is_brief)
             except Unsent:
                 return None
 
         return list(filter(None, await self._prober.tasks.gather(map(trace, flow_hops))))
+
+    async def again(self, courses: Iterable[Course]) -> list[Course]:
+        """The same flows. Silence is slow to trace, so one that still draws none stays as it is."""
+
+        async def trace(it: Course) -> list[Course]:
+            if it.end is End.DARK and not it.is_refused:
+                length = max([it.flow_hop.hop, *it.listed.values()])
+                hops = {it.top + 1, *(hop for hop in (length, length + 1) if hop > it.top)}
+                asks = (self.result(it.flow_hop.at(hop), None, PATIENT_S) for hop in hops)
+                if all(
+                    each and not each.responder for each in await self._prober.tasks.gather(asks)
+                ):
+                    return [it]
+            return await self.traces([it.flow_hop])
+
+        return list(chain(*await self._prober.tasks.gather(map(trace, courses))))
 
     async def without_outages(self, courses: list[Course], are_lost: bool = False) -> list[Course]:
         """Leave out those that fall short because their vantage gets nowhere. A router at which
@@ -191,9 +246,9 @@ class Asker:
             it and it.responder and it.responder not in course.hops.values() for it in results
         )
 
-    async def way_into(self, flow_hop: FlowHop, address: Address) -> Address | None:
+    async def way_into(self, flow_hop: FlowHop, address: Address) -> tuple[Address | None, bool]:
         """The router that lies just before an address for probes to that address itself, from the
-        vantage of a flow that met it."""
+        vantage of a flow that met it. And whether the address has answered."""
         flow = Flow(
             self._baseline.sender.item(flow_hop.vantage),
             Method.ICMP,
@@ -206,8 +261,10 @@ class Asker:
             if result and result.outcome is Outcome.TIME_EXCEEDED:
                 last = result.responder
             elif result is None or result.responder:
-                return last if result and result.outcome is Outcome.REACHED else None
-        return last  # its router may ignore them
+                return (
+                    (last, True) if result and result.outcome is Outcome.REACHED else (None, False)
+                )
+        return last, False  # its router may ignore them
 
 
 def _end_of(trace: Trace) -> End:

@@ -1,5 +1,6 @@
 """The last map, as far as today's job allows its probes to be sent again. All ids are the map's."""
 
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from enum import IntEnum
 from random import Random
@@ -201,6 +202,11 @@ class Baseline:
         """The addresses on any branch of its pair's path, each with its nearest hop."""
         places, addresses = listed(infer(self.index, *_pairs([flow_hop])))
         return dict(zip(addresses[::-1].tolist(), (places[::-1] + 1).tolist(), strict=True))
+
+    def sure(self, listed: dict[int, int]) -> Hops:
+        """The hops of a path at which it has no branches."""
+        widths = Counter(listed.values())
+        return {hop: self.address(id) for id, hop in listed.items() if widths[hop] == 1}
 
     def witness(self, flow_hop: FlowHop, address: Address) -> Witness:
         name, flow = self.map.vantages[flow_hop.vantage].name, self.flows.of_key(*flow_hop[:3])

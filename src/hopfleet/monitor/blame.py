@@ -57,8 +57,11 @@ class Blame:
         async def ask() -> None:
             far = baseline.address(loss.far)
             asks = (self._asker.way_into(each.flow_hop, far) for each in loss.courses)
-            before = {*map(baseline.id, await self._prober.tasks.gather(asks))} - {NONE}
-            loss.is_passable = baseline.router[loss.near] in baseline.router[[*before]]
+            near, ways = baseline.router.item(loss.near), await self._prober.tasks.gather(asks)
+            answers = [
+                is_answered for last, is_answered in ways if near in baseline.routers([last])
+            ]
+            loss.is_passable, loss.answers_across = bool(answers), any(answers)
 
         loss.trial = loss.trial or self._prober.tasks.spawn(ask())
         await loss.trial
@@ -91,7 +94,10 @@ class Blame:
             )
         if not loss.is_cut:
             await self._prober.until(loss.first_seen + NARROW_S * (not is_transit))
-            return (is_transit or loss.is_bypassed) and not loss.may_be_crossed
+            if loss.may_be_crossed or loss.is_bypassed or not is_transit:
+                return loss.is_bypassed and not loss.may_be_crossed
+            await self._try_directly(loss)  # all its origins may have moved
+            return not loss.answers_across
         if not loss.is_the_end:
             return is_transit and min(origins) > 0  # without ASes, they may all be one
         others = await asker.traces(asker.from_elsewhere(loss.flow_hops[0], OTHER_WAYS))

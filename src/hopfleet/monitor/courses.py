@@ -141,6 +141,7 @@ class Course:
             if wires.may_start(wire, self.hops.get(hop - before))
         ]
 
+    @cached_property
     def new_links(self) -> list[tuple[Address, Address]]:
         """Its steps to an address that does not follow the router before it in the map."""
         steps = [(hop - 1, hop) for hop in self.named if hop - 1 in self.named]

@@ -3,6 +3,8 @@
 import math
 from collections.abc import Iterable
 
+import numpy as np
+
 from hopfleet.core.addresses import Address, parse, text
 from hopfleet.core.events import Event
 from hopfleet.maps.arrays import NONE
@@ -28,6 +30,7 @@ class Failure:
         self._span = 2 + max(wires.gap[[*own]].tolist(), default=0)  # branches differ in length
         # By its routers, since a path may lack some of the parallel links between them.
         self.ends = {*map(self._ends_of, own), *zip(nears, fars, strict=False)}
+        self._find_starts()
 
     @property
     def is_down(self) -> bool:
@@ -38,6 +41,7 @@ class Failure:
         self.losses.append(loss)
         self.wires.add(loss.wire)
         self.ends.add(self._ends_of(loss.wire))
+        self._find_starts()
 
     def has_changed(self, since: float) -> bool:
         return since < (self.settled_at if self.is_down else self.returned_at)
@@ -53,6 +57,8 @@ class Failure:
 
     def hops_on(self, path: dict[int, int]) -> list[int]:
         """Those of both its routers, if the path has them in a row."""
+        if self._starts.isdisjoint(path):  # as for nearly all, of perhaps thousands of failures
+            return []
         placed = [*zip(self._baseline.identity[[*path]].tolist(), path.values(), strict=True)]
         return [
             hop
@@ -70,7 +76,7 @@ class Failure:
 
     def crossings(self, course: Course) -> list[int]:
         """The hops at which it crosses the link, in either direction."""
-        new = {*course.strange.values(), *(far for _, far in course.new_links())}
+        new = {*course.strange.values(), *(far for _, far in course.new_links)}
         fars = {it for it in new if it == self._far or self._wires.are_mates(it, self._far)}
         mapped = (each.hop for wire in self.wires for each in course.crossings(wire))
         return [*mapped, *(hop for hop, address in course.hops.items() if address in fars)]
@@ -130,6 +136,10 @@ class Failure:
         between = (id for id, hop in course.listed.items() if at < hop <= min(hops))
         is_met = any(id in course.ids.values() for id in between)
         return at <= min(hops) and (is_met or self._near in course.hops.values())
+
+    def _find_starts(self) -> None:
+        is_start = np.isin(self._baseline.identity, [near for near, _ in self.ends])
+        self._starts = {*np.flatnonzero(is_start).tolist()}
 
     def _ends_of(self, wire: int) -> tuple[int, int]:
         wires, identity = self._wires, self._baseline.identity.item

@@ -63,10 +63,11 @@ class Failures:
         failure = Failure(wires, event, {*own, *wires.back(near, far)}, settled_at)
         for each in downs:
             failure.flaps = failure.flaps + 1 if each.flapping else 0
-        failure.is_mapped = story[0].last_normal <= baseline.finished or story[0] not in downs
         failure.has_sentinel = any(map(wires.flow_hops, own))
         if last.kind is Kind.LINK_UP:
             failure.returned_at = last.confirmed
+        is_old = story[0].last_normal <= baseline.finished or story[0] not in downs
+        failure.is_mapped = is_old and failure.returned_at > baseline.started
         self._watch(failure, flows)
 
     def is_down(self, subject: str) -> bool:

@@ -145,7 +145,7 @@ class Links:
         if await crossings.among(wire, asker.present([own])):
             self.sentinels.normal_at[self._rows(wire)] = began
             return None
-        standing = asker.present([own, *self._standing(wire)])
+        standing = asker.present(map(asker.unblocked, [own, *self._standing(wire)]))
         standing = [*filterfalse(self._is_cut_off, standing)] or standing
         others = [
             each for each in asker.present([*standing, *wires.flow_hops(wire)]) if each != own
@@ -189,7 +189,8 @@ class Links:
         """Some pairs that the map takes to cross it."""
         wires = self._wires
         flow_hops = self._impact.pairs_across(wires.far.item(wire), self._asker.senders, NEW_FLOWS)
-        return [each for each in flow_hops if wire in wires.on(wires.baseline.listed(each))]
+        listing = (each for each in flow_hops if wire in wires.on(wires.baseline.listed(each)))
+        return [self._asker.unblocked(wires.baseline.flows.other(each)) for each in listing]
 
     def _standing(self, wire: int) -> list[FlowHop]:
         return [
@@ -203,10 +204,12 @@ class Links:
 
     async def _follow(self, loss: Loss) -> None:
         """Find the cause, and then wait for the wire to come into use again."""
+        far, met_at = self._wires.baseline.address(loss.far), self._prober.now
+        if len(loss.origins) == 1:  # that origin's own change is the likelier cause
+            self._suspect(loss.courses[0].flow_hop, far)
         with self._asker.inquiry():
             if loss.explained and not await loss.explained:
-                self._suspect(loss.courses[0].flow_hop, self._wires.baseline.address(loss.far))
-        far, met_at = self._wires.baseline.address(loss.far), self._prober.now
+                self._suspect(loss.courses[0].flow_hop, far)
         for flow_hop in cycle(dict.fromkeys([*loss.flow_hops, *self._wires.flow_hops(loss.wire)])):
             await self._prober.sleep(self.sentinels.period_s.item(loss.wire))
             if not self._stands(loss):

@@ -32,6 +32,7 @@ class Loss:
     pairs: list[FlowHop]  # those, and others that the map takes to have crossed it
     origins: set[int]  # toward which it was still in use
     is_passable: bool = False  # probes to its far address still come by its near router
+    answers_across: bool = False  # and are answered
     trial: Task[None] | None = None  # that finds that out
     verdict: Task[bool] | None = None  # whether it is borne out; a failure is announced then
     explained: Task[bool] | None = None  # by any failure

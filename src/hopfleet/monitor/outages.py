@@ -1,6 +1,6 @@
 """Origins that can no longer be reached, wholly or in part, and their return."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
@@ -19,7 +19,7 @@ from hopfleet.monitor.reach import Reach, Survey
 from hopfleet.monitor.samples import Samples
 from hopfleet.monitor.sentinels import Gate
 
-PREFIXES, BEHIND_A_LINK = 24, 4  # of one origin that are traced; a link may cut off thousands
+PREFIXES, BEHIND_A_LINK = 24, 5  # of one origin that are traced; a link may cut off thousands
 STEADY_S = 20.0  # for which a return must last
 MANY = 8  # origins that some vantages have lost at one place; further ones share one event
 ALL, SOME = "unreachable", "partly unreachable"
@@ -45,6 +45,8 @@ class Outages:
         self._asker, self._samples, self._failures, self._emit = asker, samples, failures, emit
         self._followed: defaultdict[int, list[_Outage]] = defaultdict(list)  # by origin
         self._members: defaultdict[str, list[_Outage]] = defaultdict(list)  # by open subject
+        # Those from before the map are paced apart, since origins that are gone for good pile up.
+        self._counts: Counter[bool] = Counter()
 
     def resume(self, story: Sequence[Event]) -> None:
         """One that has ended is followed too, since the map may show it."""
@@ -105,8 +107,9 @@ class Outages:
 
     async def _follow(self, outage: _Outage, is_mapped: bool) -> None:
         """Until it has ended, and the map's own sentinels would see it begin again."""
-        reach, looks = outage.reach, Looks(self._gate, self._asker, self._followed.__len__)
         steady_at = outage.event.confirmed if outage.event else 0.0
+        self._counts[is_old := steady_at < self._baseline.started] += 1
+        reach, looks = outage.reach, Looks(self._gate, self._asker, lambda: self._counts[is_old])
         while reach.lost or is_mapped:
             await looks.wait()
             lost = [*self._askable(outage).values()]
@@ -117,8 +120,7 @@ class Outages:
                 await self._review(outage, first.flow_hop, first, Times(steady_at, first.time))
             steady_at = min((each.time for each in courses), default=steady_at)
         self._followed[reach.origin].remove(outage)
-        if not self._followed[reach.origin]:
-            del self._followed[reach.origin]
+        self._counts[is_old] -= 1
 
     def _askable(self, outage: _Outage) -> dict[FlowHop, FlowHop]:
         """For each lost flow, itself. If all vantages have lost it, any other may stand in."""
@@ -139,10 +141,14 @@ class Outages:
         outage.is_in_review, reach, askable = True, outage.reach, self._askable(outage)
         is_loss, link = reach.is_lost(seen), self._failures.that_stops(seen)
         count = BEHIND_A_LINK if link else PREFIXES
-        survey = await reach.survey(flow_hop, [*askable.values(), *reach.witnesses], count)
+        # Further flows of its pair show if the link is only one branch of a balancer.
+        more = [flow_hop._replace(key=flow_hop.key ^ n) for n in range(count if link else 2)]
+        survey = await reach.survey(flow_hop, [*askable.values(), *reach.witnesses, *more], count)
         # The survey takes a while, and must not mix two states.
         edges = {flow_hop: is_loss} | {each.flow_hop: False for each in survey.whole[:1]}
-        after = await self._asker.traces(edges)
+        after = await self._asker.again(
+            it for it in survey.lost + survey.whole if it.flow_hop in edges
+        )
         outage.is_in_review = False
         tried = {each.flow_hop: each in survey.lost for each in survey.lost + survey.whole}
         was_lost = flow_hop in askable.values() or (

@@ -168,7 +168,8 @@ class Pairs:
         is_changed = any(
             not baseline.wavers[baseline.id(course.before[h])] for h in course.differing
         )
-        is_moved = bool(course.strange) and (is_changed or course.top > pair.mapped.top)
+        is_back = self._was_lost(pair) and course.top > pair.mapped.top
+        is_moved = bool(course.strange) and (is_changed or is_back)
         self._read(pair, course, course.rtt_ms, as_mapped=not (is_moved or course.falls_short))
         if is_moved or course.is_lost:
             self._suspect(flow_hop)

@@ -9,7 +9,7 @@ from hopfleet.core.events import Event, Witness
 from hopfleet.monitor.baseline import Baseline, FlowHop, Hops
 from hopfleet.monitor.courses import Course
 
-MOST_FLOWS = 32
+MOST_FLOWS, MOST_AT_ONCE = 64, 24  # so that one change leaves room for the next
 
 
 class Panel:
@@ -57,13 +57,15 @@ class Panel:
 
     def keep(self, course: Course) -> None:
         """Take its way as the usual one."""
-        if (flow := course.flow_hop.at(1)) in self.ways or len(self.ways) < MOST_FLOWS:
-            self.ways[flow], self.steady_at[flow] = course.named, course.time
+        flow = course.flow_hop.at(1)
+        self.ways[flow], self.steady_at[flow] = course.named, course.time
 
     def move(self, courses: Iterable[Course]) -> None:
-        """Each has left the way that it has as `before`."""
-        for course in courses:
-            self.keep(course)
+        """Each has left the way that it has as `before`. The first has a place in reserve."""
+        room = min(len(self.ways) + MOST_AT_ONCE, MOST_FLOWS)
+        for n, course in enumerate(courses):
+            if course.flow_hop.at(1) in self.ways or len(self.ways) < room + MOST_AT_ONCE * (not n):
+                self.keep(course)
             if (flow := course.flow_hop.at(1)) in self.ways and flow not in self._old:
                 old = _passed_over(course)
                 self._marks[flow] = [*old] or [*course.strange][:1]
@@ -99,11 +101,8 @@ class Panel:
 def _passed_over(course: Course) -> Hops:
     """The first and last of the routers that it surely met before, and meets no more. Or else one
     that it meets at another hop."""
-    hops, address = [*course.listed.values()], course.wires.baseline.address
-    sure = {hop: address(id) for id, hop in course.listed.items() if hops.count(hop) == 1}
-    is_as_mapped = all(
-        course.wires.baseline.id(it) in course.listed for it in course.before.values()
-    )
-    way = sure | course.before if is_as_mapped else course.before
+    baseline = course.wires.baseline
+    is_as_mapped = all(baseline.id(each) in course.listed for each in course.before.values())
+    way = baseline.sure(course.listed) | course.before if is_as_mapped else course.before
     left = sorted(course.has_left(way)) or course.differing[-1:]
     return {hop: way[hop] for hop in left[:1] + left[-1:]}

@@ -69,28 +69,27 @@ class Reach:
 
     async def survey(self, first: FlowHop, others: list[FlowHop], prefixes: int) -> Survey:
         """Trace these, the prefix of one that is lost from other vantages, and other prefixes."""
-        baseline, samples = self._baseline, self._samples
-        verdicts = await self._judged([first, *others])
-        anchor = next((each.flow_hop for each, is_lost in verdicts.items() if is_lost), None)
-        if anchor is None:
-            return Survey([], [*verdicts], Touched(0, 0, 0))
+        baseline, samples, anchor = self._baseline, self._samples, first
+        verdicts: dict[Course, bool] = {}
+        if self.lost:
+            verdicts = await self._judged([first, *others])
+            if not any(verdicts.values()):
+                return Survey([], [*verdicts], Touched(0, 0, 0))
+            anchor = next(filter(verdicts.get, verdicts)).flow_hop
         vantages = samples.vantages(self.origin, self._asker.senders, VANTAGES)
         flow_hops = [baseline.own_flow(each, anchor.prefix) for each in (anchor.vantage, *vantages)]
-        # Further flows of those pairs show if only one branch of a balancer drops them.
-        flow_hops += [each._replace(key=each.key ^ 1) for each in flow_hops]
-        flow_hops = [*dict.fromkeys(flow_hops)][: VANTAGES + 1]
-        verdicts = await self._heard(verdicts | await self._judged(flow_hops, verdicts))
-        told = [(it.flow_hop, is_lost) for it, is_lost in verdicts.items()]
-        is_everyones = all(is_lost for each, is_lost in told if each.prefix == anchor.prefix)
-        sample = samples.prefixes(self.origin, prefixes)
-        tracers = (baseline.own_flow(baseline.index.prefixes.vantage.item(it), it) for it in sample)
-        by_prefix = {each: baseline.own_flow(anchor.vantage, each) for each in sample}
-        by_prefix |= {each.prefix: each for each in self._asker.present(tracers) if is_everyones}
         # One without a route in the map has nothing left to lose.
-        flow_hops = [it for it in by_prefix.values() if baseline.end[it.prefix] != End.NO_ROUTE]
-        if not is_everyones:
-            flow_hops += [anchor._replace(key=anchor.key ^ n) for n in range(VANTAGES)]
-        verdicts = await self._heard(verdicts | await self._judged(flow_hops, verdicts))
+        sample = samples.prefixes(self.origin, prefixes)
+        own = [baseline.own_flow(anchor.vantage, it) for it in sample]
+        own = [each for each in own if baseline.end[each.prefix] != End.NO_ROUTE]
+        verdicts |= await self._judged([anchor, *flow_hops, *own, *others], verdicts)
+        verdicts = await self._heard(verdicts)
+        # Only the vantage that traced a prefix is sure to have had its host's answer.
+        told = {each.flow_hop.prefix for each in verdicts}
+        if all(verdicts[each] for each in verdicts if each.flow_hop.prefix == anchor.prefix):
+            tracer = baseline.index.prefixes.vantage.item
+            untold = [it._replace(vantage=tracer(it.prefix)) for it in own if it.prefix not in told]
+            verdicts = await self._heard(verdicts | await self._judged(untold, verdicts))
 
         lost, whole = ([it for it in verdicts if verdicts[it] is want] for want in (True, False))
         counts = [
@@ -133,8 +132,10 @@ class Reach:
     ) -> dict[Course, bool]:
         """Whether each is lost, which takes two traces. Those that cannot tell are left out."""
         asker, tried = self._asker, {each.flow_hop[:3] for each in known}
-        courses = await asker.traces(asker.present(it for it in flow_hops if it[:3] not in tried))
-        again = await asker.traces(each.flow_hop for each in courses if self.is_lost(each))
+        courses = await asker.traces(
+            asker.present(it for it in flow_hops if it[:3] not in tried), is_brief=True
+        )
+        again = await asker.again(filter(self.is_lost, courses))
         # A host may answer some vantages and not others.
         whole = [
             each

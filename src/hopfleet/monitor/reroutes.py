@@ -27,6 +27,7 @@ from hopfleet.planner.probing import Unsent
 FIRST_REPEATS, REPEATS = 16, 6
 SAMPLED, TRACED = 16, 3  # flows toward its class, and as many toward its origin; of the changed
 VANTAGES, PREFIXES = 8, 16  # that show how much has moved
+MANY = 32  # origins that have moved to one way; further ones get no event
 SPREAD_PERIODS = 8  # in which every class that has changed shows that
 
 
@@ -38,6 +39,9 @@ class _Reroute:
     event: Event | None = None  # its last
     is_followed: bool = False  # or else the map has its ways, and the rovers watch them
     is_in_review: bool = False
+    # Each a vantage and a class: that has moved with the panel, or was seen not to.
+    joined: set[tuple[int, int]] = dataclasses.field(default_factory=set)
+    unmoved: set[tuple[int, int]] = dataclasses.field(default_factory=set)
 
 
 class Reroutes:
@@ -70,23 +74,26 @@ class Reroutes:
         """Whether it has left its pair's branches, other than as an event has said."""
         if not (course.differing and self._failures.unexplained(course)):
             return False
-        flow_hop, classes = course.flow_hop, self._baseline.routing_class
+        flow_hop = course.flow_hop
         known = self._known.get(self._baseline.origin.item(flow_hop.prefix))
         if not (known and known.is_followed and (event := known.event)):
             return True
-        ways = known.panel.ways
-        vantages, prefixes = ({each[n] for each in ways} for n in (0, 1))
-        is_covered = (flow_hop.vantage in vantages or event.vantages > len(vantages)) and (
-            classes[flow_hop.prefix] in classes[[*prefixes]] or event.prefixes > len(prefixes)
-        )
+        ways, (vantage, group) = known.panel.ways, self._pair_of(flow_hop)
+        pairs = known.joined.union(map(self._pair_of, ways))
+        if (vantage, group) in known.unmoved - pairs:
+            return True
+        vantages, classes = ({each[n] for each in pairs} for n in (0, 1))
         is_timely = self._prober.now < known.known_since + SPREAD_PERIODS * self._samples.period_s
         is_alike = any(
             it in way.values() for it in course.strange.values() for way in ways.values()
         )
-        is_part = is_covered or (is_timely and is_alike)
-        if is_part and (is_watched or not is_covered) and flow_hop.at(1) not in ways:
+        is_sampled = vantage in vantages or (is_alike and event.vantages > len(vantages))
+        if not ((is_sampled and group in classes) or (is_timely and is_alike)):
+            return True
+        known.joined.add((vantage, group))
+        if (is_watched or group not in classes) and flow_hop.at(1) not in ways:
             known.panel.move([course])
-        return not is_part
+        return False
 
     async def confirm(self, first: Course, times: Times, is_watched: bool) -> None:
         flow_hop, failures = first.flow_hop.at(hop := first.differing[-1]), self._failures
@@ -94,17 +101,23 @@ class Reroutes:
             return
         drawn = self._samples.around(flow_hop.prefix, SAMPLED, self._gate.random)
         asked = [it for it in self._asker.present(drawn) if it[:3] != flow_hop[:3]]
+        beyond = [each for each in asked if each.hop > first.top and not first.arrives]
+        asked = [each for each in asked if each not in beyond[TRACED:]]
         asks = (self._new_answer(each, drawn[each], REPEATS) for each in asked)
         changed = list(compress(asked, await self._prober.tasks.gather(asks)))
-        others = [*filter(failures.unexplained, await self._asker.traces(changed[:TRACED]))]
+        changed += beyond  # now past the end, perhaps
+        courses = await self._asker.traces([*dict.fromkeys(changed)][:TRACED])
+        others = [each for each in courses if each.differing and failures.unexplained(each)]
         if not (others or is_watched or await self._ends_elsewhere(first)):
             return
         # The map may lack the branch by which one vantage crossed a failed link.
         is_alone = all(each.flow_hop.vantage == flow_hop.vantage for each in others)
         if is_alone and failures.is_beside(first):
             return
+        if not is_watched and await self._is_told(first):
+            return
         origin = self._baseline.origin.item(flow_hop.prefix)
-        moved, touched = await self._survey(origin, [first, *others])
+        moved, unmoved, touched = await self._survey(origin, [first, *others])
         reroute = self._known.get(origin) or _Reroute(origin, Panel(self._baseline), 0.0)
         if reroute.event:  # it may be a change of those that had moved before
             await self._review(reroute, times)
@@ -113,14 +126,38 @@ class Reroutes:
             self._known[origin] = reroute
             reroute.panel.move(moved)
             self._tell(reroute, first, min(failures.unexplained(first)), times, touched)
+            reroute.unmoved = {self._pair_of(each.flow_hop) for each in unmoved}
 
-    async def _survey(self, origin: int, seen: list[Course]) -> tuple[list[Course], Touched]:
-        """These, and those of a fair sample that have moved with them."""
+    async def _is_told(self, course: Course) -> bool:
+        """Whether other origins' events stand for it: a balancer has gained a branch, which many
+        share, or very many have moved to one way."""
+        hops = self._failures.unexplained(course)
+        new, at = {course.hops[hop] for hop in hops}, course.flow_hop.at(hops[0])
+        met = [
+            {address for way in each.panel.ways.values() for address in way.values()}
+            for each in self._known.values()
+            if each.is_followed and each.panel.has_moved
+        ]
+        if sum(course.hops[at.hop] in each for each in met) >= MANY:
+            return True
+        if not any(new <= each for each in met):
+            return False
+        asked = ((self._baseline.flows.other(at), course.hops[at.hop]) for _ in range(SAMPLED))
+        heard = (each.responder for each in await self._asker.results(asked) if each)
+        old = course.listed.keys() - course.ids.values()
+        return not old.isdisjoint(map(self._baseline.id, heard))
+
+    async def _survey(
+        self, origin: int, seen: list[Course]
+    ) -> tuple[list[Course], list[Course], Touched]:
+        """These, and those of a fair sample that have moved with them. Then those that have not."""
         baseline, samples, asker = self._baseline, self._samples, self._asker
         new = {each.hops[hop] for each in seen for hop in self._failures.unexplained(each)}
+        unmoved: list[Course] = []
 
         async def moved_among(flow_hops: list[FlowHop]) -> list[Course]:
             courses = await asker.traces(asker.present(flow_hops))
+            unmoved.extend(each for each in courses if not each.strange)
             return [it for it in courses if not (new.isdisjoint(it.strange.values()) or it.is_lost)]
 
         vantages = samples.vantages(origin, asker.senders, VANTAGES)
@@ -134,7 +171,7 @@ class Reroutes:
             scaled(len(baseline.sender), {each.flow_hop.vantage for each in moved}, {*vantages}),
             scaled(samples.size(origin), {each.flow_hop.prefix for each in moved}, {*prefixes}),
         )
-        return moved, Touched(counts[0] * counts[1], *counts)
+        return moved, unmoved, Touched(counts[0] * counts[1], *counts)
 
     def _tell(
         self, reroute: _Reroute, shown: Course, parts: int, times: Times, touched: Touched
@@ -148,6 +185,7 @@ class Reroutes:
         before, far = [it for hop, it in shown.hops.items() if hop < parts], text(shown.hops[parts])
         subject = f"route {baseline.prefix_text(baseline.routing_class.item(prefix))}"
         state, example = f"by {far}" if reroute.panel.has_moved else "", shown.example()
+        reroute.unmoved.clear()
         reroute.known_since = now = self._prober.now
         reroute.event = replace(
             shown.event(
@@ -163,6 +201,9 @@ class Reroutes:
         self._emit(reroute.event)
         if not reroute.is_followed:
             self._begin(reroute, is_mapped=last is not None)
+
+    def _pair_of(self, flow_hop: FlowHop) -> tuple[int, int]:
+        return flow_hop.vantage, self._baseline.routing_class.item(flow_hop.prefix)
 
     def _begin(self, reroute: _Reroute, is_mapped: bool) -> None:
         reroute.is_followed = True

@@ -15,6 +15,7 @@ from hopfleet.planner.probing import Prober
 FIRST_LOOK_S, LAST_LOOK_S, LOOK_PART = 3.0, 15.0, 0.02
 TRACE_S = 40.0  # between those that trace a whole flow
 NEW_FLOW_S = 1.0  # between new flows, which find it if a balancer has dealt the old ones out anew
+EAGER_S = 86_400.0  # after which each look has just one of those
 
 # Those that one flow gets while the link is up; the far end's first.
 Answers: TypeAlias = dict[FlowHop, Address]
@@ -38,8 +39,9 @@ class Vigil:
             await prober.sleep(look_s)
             turn, present, began = next(turns), self._present(), prober.now
             flows = [present[turn % len(present)]] if present else []
+            new_flows = round(look_s / NEW_FLOW_S) if began < since + EAGER_S else 1
             heard = [self._asker.answers.get(_far(each)) for each in flows]
-            is_up = await self._find(flows + self._others(flows, round(look_s / NEW_FLOW_S)))
+            is_up = await self._find(flows + self._others(flows, new_flows))
             has_moved = heard != [self._asker.answers.get(_far(each)) for each in flows]
             if not is_up and ((has_moved and all(heard)) or began > traced_at + TRACE_S):
                 traced_at, is_up = (
@@ -74,7 +76,8 @@ class Vigil:
                     return course, Times(up_at, seen_at)
 
     def _present(self) -> list[Answers]:
-        return list(filter(self._asker.present, self.flows))
+        flows = (_moved(each, self._asker.unblocked(_far(each))) for each in self.flows)
+        return list(filter(self._asker.present, flows))
 
     def _others(self, flows: list[Answers], count: int) -> list[Answers]:
         """New flows of the same pairs."""

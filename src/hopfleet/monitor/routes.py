@@ -86,7 +86,8 @@ class Routes:
         try:
             losses = await self._links.account_for(first.listed, seen_at)
             await self._prober.until(first.time + CONVERGENCE_S)
-            course = await self._changed(flow_hop, expected, is_watched)
+            lost = [it for it in await self._asker.again([first] * first.is_lost) if it.is_lost]
+            course = lost[0] if lost else await self._changed(flow_hop, expected, is_watched)
             times = Times(max([each.last_normal for each in losses], default=0.0), first.time)
             if course and not course.is_lost:
                 await self._reroutes.confirm(course, times, is_watched)
