@@ -227,7 +227,7 @@ class Tree:
         self.refresh()
         if self.loops or not self.ends_at(link.far.node):
             return
-        arcs = self.next.get(link.near.node, ())
+        arcs = link.near.node.arcs.values()  # the tree may know the other by a parallel link only
         ends = [k.links[0].far for k in arcs if k.between == link.between and self.ends_at(k.far)]
         for end in ends:
             self._graph.join_leaves(end, link.far)
