@@ -15,6 +15,10 @@ The map keeps what the budget took for one router. A drain is now judged a secon
 
 On the same networks, 1 way round was then falsely `seen` and 35 falsely `inferred`, from about 37,000. At most 0.5% of the stranded pairs were in no count.
 That one, and another on a new network, rested on a reply from another hop of a path that was partly wrong. So `seen` now needs a reply at the subject's own hop. That makes about two in five of them `inferred`.
+On seeds 9201 to 9210, three more were left, at a balancer that answers from its ways out. Such an address is now tied to the like ones beside it. None of 23,154 was then false, and the falsely stranded pairs rose from 9,707 to 9,829.
+
+## Tried and failed
+Tying a way out to all unlisted addresses beside it doubled the falsely stranded pairs, to 19,807.
 
 ## Test
 `test_no_way_round_is_seen_that_does_not_exist` in `tests/maps/test_ways_round.py`.

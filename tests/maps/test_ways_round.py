@@ -145,3 +145,14 @@ def test_no_way_round_is_seen_that_does_not_exist(tmp_path, seed):
     found = sum((tally(*each[1:]) for each in drains(network, map_, Truth(network), 60)), Counter())
     assert found["seen"] > 20 and not found["falsely seen"], found
     assert found["missed"] + found["falsely inferred"] < 0.03 * found["stranded"], found
+
+
+def test_a_balancer_that_answers_from_its_ways_out_is_no_way_round_itself(tmp_path):
+    out, mate, other = "2001:db8:e:1::1", "2001:db8:e:1::2", "2001:db8:e:2::1"
+    first, second = [100, out, mate, 700, 900], [100, other, 500, 800, 900]
+    (sketch := Sketch(1, vantages=1)).route(0, 0, first)
+    sketch.probe(0, 0, second, flow=1)
+    sketch.link(second)
+    answer = traffic.through_router(map_ := sketch.build(tmp_path), other)
+    assert (answer.sole.pairs, answer.doubts.aliases) == (1, [out])
+    assert traffic.through_router(map_, mate).way_round.seen.pairs == 1

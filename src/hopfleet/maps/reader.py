@@ -36,6 +36,7 @@ from hopfleet.maps.origins import Announcements
 from hopfleet.maps.restore import restore
 from hopfleet.maps.sightings import link_key
 from hopfleet.maps.spelling import address_column
+from hopfleet.maps.wires import possible_routers
 
 FEW_ADDRESSES = 1000
 
@@ -236,6 +237,10 @@ class Map:
         asns, rows = stored if len(stored) else self.owners, (links.doubt == 0) & (links.gap == 0)
         near, far = asns[links.near[rows]], asns[links.far[rows]]
         return distinct(np.append(pair_key(near, far), pair_key(far, near)))
+
+    @cached_property
+    def possible_routers(self) -> Array:
+        return possible_routers(self.index)
 
     def operated_by(self, asn: int) -> Array:
         """The interfaces of an AS's routers."""

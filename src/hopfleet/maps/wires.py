@@ -4,19 +4,54 @@ import numpy as np
 
 from hopfleet.core.addresses import share_a_link
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, components, neighbours, packed
+from hopfleet.maps.arrays import (
+    NONE,
+    Array,
+    components,
+    distinct,
+    find,
+    first_rows,
+    hashed,
+    neighbours,
+    packed,
+)
+from hopfleet.maps.building.branching.nodes import egresses
 
 
 def possible_routers(index: ix.Index) -> Array:
     """By address: equal for all that may be one router, by their links or their budget."""
-    table, ids = index.addresses, np.arange(len(index.addresses.router))
+    router, is_listed = np.asarray(index.addresses.router), index.addresses.inventory[:] != NONE
+    ids = np.arange(len(router))
     ties = [
-        np.asarray(each) for each in (table.router, index.nodes.node, index.identities.identity)
+        (ids[: len(each)], each[:])
+        for each in (router, index.nodes.node, index.identities.identity)
     ]
-    tied = np.concatenate([ids[: len(each)] for each in ties])
-    group, is_listed = components(len(ids), tied, np.concatenate(ties)), table.inventory[:] != NONE
-    ids[group[is_listed]] = ties[0][is_listed]  # two listed routers are never one
-    return np.where(is_listed, ties[0], ids[group])
+    group = components(len(ids), *map(np.concatenate, zip(*ties, _ways_out(index), strict=True)))
+    ids[group[is_listed]] = router[is_listed]  # two listed routers are never one
+    return np.where(is_listed, router, ids[group])
+
+
+def _ways_out(index: ix.Index) -> tuple[Array, Array]:
+    """A balancer that answers from its way out looks like several routers side by side. So each
+    such address is tied to those that follow just the same routers, lead to one router, and answer
+    alias probes alike."""
+    links, router = index.links.take(index.links.doubt == 0), np.asarray(index.addresses.router)
+    befores = distinct(ix.pair_key(links.far, router[links.near]))
+    place = np.zeros(len(router), np.uint64)
+    np.add.at(place, ix.high(befores), hashed(ix.low(befores) + 1))
+    is_alone = (np.bincount(router)[router] == 1) & (index.addresses.inventory == NONE)
+    afters = distinct(ix.pair_key(links.near, router[links.far]))
+    is_alone &= (np.bincount(ix.high(afters), minlength=len(router)) == 1) & (place > 0)
+    signals = np.zeros(len(router), np.uint8)
+    np.bitwise_or.at(signals, index.aliases.address, index.aliases.signals)
+    place ^= signals
+    known = distinct(egresses(index))
+    # Several in a row are routers that are numbered from one subnet.
+    known = known[is_alone[known] & ~np.isin(known, links.far[np.isin(links.near, known)])]
+    known = known[first_rows(place[known])]
+    rows = find(place[known], place)
+    beside = np.flatnonzero(is_alone & (rows != NONE))
+    return beside, known[rows[beside]]
 
 
 class Wires:

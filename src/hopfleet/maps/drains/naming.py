@@ -12,7 +12,7 @@ from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import Array, distinct
 from hopfleet.maps.drains.subjects import Part, Subject
 from hopfleet.maps.reader import Map
-from hopfleet.maps.wires import Wires, possible_routers
+from hopfleet.maps.wires import Wires
 
 Ends: TypeAlias = tuple[str, str]
 
@@ -24,7 +24,7 @@ class Names:
 
     def __init__(self, map_: Map, generous: bool = False) -> None:
         self._map, self._index = map_, map_.index
-        self._router = possible_routers(map_.index) if generous else map_.index.addresses.router
+        self._router = map_.possible_routers if generous else map_.index.addresses.router
         self._listed = {router.name for router in map_.inventory}
 
     def addresses(self, name: str) -> Array:
