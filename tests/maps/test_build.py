@@ -209,3 +209,13 @@ def test_a_targets_own_port_unreachable_is_reached_in_both_tables(tmp_path):
 def test_a_map_says_when_its_probes_were_sent(tmp_path):
     network = Drawing().sites("core edge#", count=2, targets=2).network()
     assert simulate(network, network.job(), tmp_path).manifest.course
+
+
+@pytest.mark.parametrize(("ending", "stays"), [(Ending.LOOP, True), (Ending.DARK, False)])
+def test_an_outdated_way_back_stays_only_if_its_prefix_still_loops(tmp_path, ending, stays):
+    sketch = Sketch()
+    sketch.link([3, 2])
+    sketch.add("passages", 3, 2, 0, 0, 0, 4, "2001:db8:1::1", 0)
+    sketch.route(0, 0, [1, 2, 3], ending)
+    sketch.build(tmp_path)
+    assert ((ip(3), ip(2)) in rows(tmp_path, "links", "near", "far")) == stays

@@ -199,7 +199,7 @@ def _index(
     identity = compact.identities(found["identities"], book)
     hosts = compact.identities(found["hosts"], book)
     vouching = pool.submit(withdraw_unheard_ends, prefixes, tally.replies)
-    links = judge(tally.sightings, tally.habits, found, book, router)
+    links = judge(tally.sightings, tally.habits, found, book, router, prefixes)
     merges = pool.submit(find_merges, links, tally.replies)
     unsettled = unsettled_gaps(found, book)
     silences = spines.Silences(links, stand_ins, tally.sightings, unsettled.key)

@@ -11,7 +11,7 @@ import pyarrow as pa
 
 from hopfleet.core.findings import Findings
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, distinct, find, spans
+from hopfleet.maps.arrays import NONE, Array, distinct, find, spans, to_numpy
 from hopfleet.maps.building.compact import AddressBook, identities
 from hopfleet.maps.sightings import Habits, Sightings, link_key, link_of, merge
 from hopfleet.topology import rules
@@ -19,7 +19,12 @@ from hopfleet.topology.links import Links
 
 
 def judge(
-    sightings: Sightings, habits: Habits, found: Findings, book: AddressBook, router: Array
+    sightings: Sightings,
+    habits: Habits,
+    found: Findings,
+    book: AddressBook,
+    router: Array,
+    prefixes: ix.Prefixes,
 ) -> ix.Links:
     """Every pair with its doubt. `habits` are totals by address."""
     # An address that names a router and follows itself is in a loop. Any other may be two routers'.
@@ -62,7 +67,9 @@ def judge(
     by_router = link_key(router[near], far, gap)
     proven |= open_ & ~wavers & np.isin(by_router, by_router[proven])
     # A link that only outdated flows met was true at its time, unless it closed a passing loop.
-    proven &= ~test(links.leads_back, proven & (seen.vantages == 0))
+    in_loops = found["passages"].filter(prefixes.loops(to_numpy(found["passages"]["prefix"])))
+    is_gone = proven & (seen.vantages == 0) & ~np.isin(seen.key, _keys(in_loops, book))
+    proven &= ~test(links.leads_back, is_gone)
 
     # Where a router is known to answer in a gap, it may be the one that went unheard.
     least_gap = np.full(len(book), gap.max(initial=0))
