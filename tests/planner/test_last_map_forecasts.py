@@ -14,6 +14,7 @@ from hopfleet.maps.paths import routes
 from hopfleet.maps.reader import Map
 from hopfleet.planner import constants
 from hopfleet.planner.steps import effort
+from tests.support.known import known_issue
 from tests.support.lab import tiny
 from tests.support.released import unpack
 from tests.support.scripted import Round
@@ -130,7 +131,12 @@ def test_an_earlier_releases_map_serves_as_a_forecast(tmp_path, release):
     network = Network.load(unpack(tmp_path, release) / "network")
     warm = Round(network, network.job(), tmp_path / "warm", previous_map=tmp_path / "map")
     assert steps(warm)["passage"] > 0
-    # Here some flows take a long way to the last hop, which a warm round's trees may lack.
-    if release == "first" and warm.run.failures() == ["path accuracy"]:
-        pytest.xfail("known issue: a tree can lack a long branch")
     assert warm.run.failures() == []
+
+
+@known_issue("a tree can lack a long branch")
+def test_every_long_way_that_a_pair_met_is_listed(tmp_path):
+    network = Network.load(unpack(tmp_path, "first") / "network")
+    for seed in range(10):  # most have such a pair
+        run = simulate(network, network.job(), tmp_path / str(seed), tmp_path / "map", seed=seed)
+        assert run.score.paths.accuracy.share == 1

@@ -84,6 +84,12 @@ def test_another_vantage_bears_out_the_gaps_of_one_that_has_left(play, gone):
         assert result.path(n, 6 * k) == f"gw{n} up{n} core hub far a{k} * c{k} edge{k}"
 
 
+def test_a_silence_that_only_such_a_vantage_passes_is_unknown(play):
+    leaving = Incident(50, Mishap.CRASH, "agent", 0, 3_600)
+    result = play(drawn().set("up0", silent=True), "", leaving).check_promises()
+    assert result.path() == "gw0 ? core hub far a0 b0 c0 edge0"
+
+
 def test_a_cancel_costs_a_path_only_the_silence_that_has_yet_to_last(tmp_path):
     network = (drawing := drawn().set("b#", silent=True)).network()
     result = Round(network, network.job(), tmp_path, drawing.names, limit_s=50)

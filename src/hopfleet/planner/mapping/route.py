@@ -17,6 +17,7 @@ from hopfleet.planner.steps.reply_sources import ask_for_reply_sources
 from hopfleet.planner.steps.search import Search
 from hopfleet.planner.steps.spines import Spines
 from hopfleet.planner.steps.uplinks import check_uplinks
+from hopfleet.planner.tracing.long_ways import trace_back
 from hopfleet.planner.tracing.tracer import Tracer
 
 
@@ -86,6 +87,9 @@ class Route:
         loop's replies may be from any turn, so nothing is compared with one."""
         await site.written
         tracer, tree = self._tracer, site.tree
+        if (end := ends.get(tree.prefix)) and tree.goal:  # the census's flow may be a longer one
+            flow = tracer.flows.steady(end.vantage, tree.prefix, tree.destination.rank)
+            tracer.pairings.start(trace_back(tracer, tree, flow, end.hop, tree.goal))
         if tree.loops or not ends.keys() - {tree.prefix}:
             return {}
         if site.comparison is None:

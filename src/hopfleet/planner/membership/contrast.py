@@ -75,8 +75,7 @@ class Contrast:
                 tracer.prober.probe(flow, place.hop + turn, footprint, (STEP, "turn"))
             if is_leader:
                 self._panel.admit(place, reply)
-                is_shifted = not place.is_mended and tree.onward(reply.node) is not None
-                if is_shifted and not tree.loops and tracer.is_steady(tree, place.vantage):
+                if not place.is_mended and tree.onward(reply.node) is not None:
                     own = replace(flow, results={place.hop: result})
                     tracer.pairings.start(trace_back(tracer, tree, own, place.hop, reply))
         return reply

@@ -11,6 +11,8 @@ from hopfleet.planner.tracing.tracer import Tracer
 
 async def trace_back(tracer: Tracer, tree: Tree, flow: Flow, hop: int, reply: Interface) -> None:
     """To where it left the tree. The map learns the branch from its replies and their links."""
+    if tree.loops or not tracer.is_steady(tree, flow.vantage):
+        return
     at: Interface | None = reply
     with suppress(Unsent):
         while hop > 1 and not (at and tree.may_meet(at.node, (flow.vantage, hop))):
