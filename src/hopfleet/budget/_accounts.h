@@ -24,7 +24,7 @@ enum {
     MOST_BOUNCES = 64
 };
 enum { MOST_SENT = 1 << 18, MOST_SILENT = 1 << 15, MOST_LOGGED = 1 << 21 };
-enum { LIVE = 1, ALIAS = 2, ECHO = 8, SEEKING = 16, DIVERTED = 64 };
+enum { LIVE = 1, ALIAS = 2, ECHO = 8, SEEKING = 16, DIVERTED = 64, WARY = 128 };
 enum { COPY = -2, ECHOED = -3 };
 
 typedef struct {

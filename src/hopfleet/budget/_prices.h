@@ -139,7 +139,7 @@ static int price(Scheduler *sched, const Claim *claim, double now, Entries *entr
     }
     for (Entry *entry = entries->at; entry < entries->at + entries->count; entry++) {
         entry->cost_s = cost_s(entry->account, entry->chance);
-        if (entry->account->is_trial) entry->cost_s *= sched->tightness;
+        if (entry->account->is_trial && claim->flags & WARY) entry->cost_s *= sched->tightness;
         /* At a frail router slight chances cost much too, and would keep it idle for minutes. */
         if (entry->interface) entry->tier = (entry->chance < UNLIKELY) != entry->account->frail ? 1 : 2;
     }

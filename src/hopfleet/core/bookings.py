@@ -17,6 +17,7 @@ ECHO = 8  # it is an Echo Request to the first router of its footprint; with ALI
 SEEKING = 16  # it looks for its prefix's last hop
 DEAR = 32  # it may be refused by a router with a limit for Unreachables
 DIVERTED = 64  # probes toward its origin have just flooded a router, as after a change of route
+WARY = 128  # its trials go at the pace of the tightest listed router
 
 NO_CLAIM, COPY = -1, -2  # the ids of an answer whose claim is forgotten, and of a further reply
 ECHOED = -3  # and of an Echo Reply, which costs nothing. Its vantage is a landmark's number.

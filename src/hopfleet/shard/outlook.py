@@ -17,6 +17,7 @@ from hopfleet.core.bookings import (
     LIVE,
     SEEKING,
     SHADOW,
+    WARY,
     Chances,
     Streams,
     shadow,
@@ -65,6 +66,7 @@ class Outlook:
         self._refusals: dict[int, tuple[Address, int]] = {}  # by vantage too
         self._expiries: set[tuple[Address, int, int]] = set()  # at tight routers: vantage and hop
         self._unrefused: set[int] = set()  # prefixes that cost no Unreachables
+        self._behind_tight: set[int] = set()  # and those toward which a tight router has answered
         self._bursts: dict[bytes, int] = {}  # by origin
         self._met: defaultdict[bytes, _Met] = defaultdict(_Met)  # by origin
         # By way, of late: those that were asked, and the router that last answered one unforeseen.
@@ -154,9 +156,11 @@ class Outlook:
                 precautions += self._past(last, doubt, bool(flags & LIVE))
         if (way := _way(flow, request.hop_limit)) in self._asked and not flags & ALIAS:
             precautions += ((trial(way), -1.0),)
+            flags |= WARY  # a change of route would take them all to one router
         self._asked.add(way)
         if not flags & (ALIAS | LIVE | SEEKING) and self._may_overshoot(request, way):
             precautions += ((trial(flow.target[:8]), -1.0),)
+            flags |= WARY * (flow.prefix in self._behind_tight)
         if request.step == "loop":  # an origin's may all pass one router, with a face for each
             precautions += ((trial(self.origin(flow)), -1.0),)
         # A planner asks again where it was surprised, so other probes are no sample of these.
@@ -172,8 +176,7 @@ class Outlook:
             flags |= BEYOND
             surest = max([chance for address, chance in footprint if address], default=0)
             is_known = refuser in self._listed or self._gauges.learned_rate(refuser)
-            is_tight = self._listed.get(refuser, self.usual).rate < self.usual.rate
-            if is_tight or (is_known and surest < SURE):
+            if self._is_tight(refuser) or (is_known and surest < SURE):
                 precautions += ((refuser, -1.0),)
         if refuser and (stop := self.refuser_of(request)):
             precautions += ((stop, -1.0),)
@@ -203,6 +206,9 @@ class Outlook:
         if way in self._expired[0] or way in self._expired[1]:
             return False
         return not expired_from(request.flow, request.hop_limit)
+
+    def _is_tight(self, router: Address) -> bool:
+        return self._listed.get(router, self.usual).rate < self.usual.rate
 
     def _stranger(self, way: bytes) -> Address | None:
         return self._surprises[0].get(way) or self._surprises[1].get(way)
@@ -276,6 +282,8 @@ class Outlook:
 
     def count(self, request: Request, router: Address | None, is_refused: bool) -> None:
         """Take who answered, once no late error is likely any more."""
+        if router and self._is_tight(router):
+            self._behind_tight.add(request.flow.prefix)
         if _is_blind_and_far(request):
             met = self._met[self.origin(request.flow)]
             met.asked = min(met.asked + 1, RECENT_PROBES)
