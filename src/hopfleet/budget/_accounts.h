@@ -12,12 +12,12 @@
 #define COPIED_REPLIES 30 /* whose copies the next probes pay for */
 #define ROUNDING_S 1e-7
 enum {
-    MOST_NAMED = 16,
+    MOST_NAMED = 96,
     MOST_STREAMS = 6,
     MOST_COUNTED = 8,
     MOST_CHECKED = 6,
     FEW = 2, /* spans, which lie in the timeline and so cost no further fetch */
-    MOST_ENTRIES = 384,
+    MOST_ENTRIES = 1536,
     MOST_MOVES = 4,
     FREE_PASSES = 2, /* from queue to queue, after which a claim defers to no other queue */
     BOUNCES_PER_TURN = 4,

@@ -17,6 +17,7 @@ BOOKED_PART = 0.85  # of a bucket; the rest is for surprises
 MOST_THETA = 3.6  # beyond it, no useful rate of random arrivals is safe
 
 BESIDE_PART = 0.6  # of a router's slots: so many more, evenly spaced, fit beside them
+MOST_SHARE = 0.6  # beyond it, those would not fit
 RESERVE_PART = 0.8  # of the safe rate of random arrivals
 
 
@@ -49,7 +50,7 @@ def pace(budget: Budget, share: float, nats: float = NATS) -> Pace:
     >>> round(1 / usual.slot_s), round(usual.reserve)
     (50, 20)
     """
-    slot_s = 1 / min(slot_rate(budget), share * budget.rate)
+    slot_s = 1 / min(slot_rate(budget), min(share, MOST_SHARE) * budget.rate)
     # The sliding second is a bucket too, of what the share leaves.
     room = min(BOOKED_PART * budget.burst, max(budget.rate - 1 / slot_s, 1))
     theta = nats / room

@@ -277,7 +277,7 @@ class Routers(dict[Address, Interface]):
         router.is_adrift = router.is_unsettled and router.standing.is_adrift
 
     def learned(self, rate: float) -> Pace:
-        burst = LEARNED_BURST + int(rate * LEARNED_BURST_S)
+        burst = min(LEARNED_BURST + int(rate * LEARNED_BURST_S), self.usual.budget.burst)
         return pace(Budget(rate, burst), self._share, LEARNED_NATS)
 
     def set_pace(self, account: Account, full: Pace) -> None:

@@ -12,7 +12,7 @@ from collections import deque
 from typing import TypeAlias
 
 from hopfleet.core.addresses import Address
-from hopfleet.core.bookings import ALIAS, LATE_S
+from hopfleet.core.bookings import ALIAS, LATE_S, LIVE
 from hopfleet.core.probes import Result
 from hopfleet.planner.probing import Flow
 from hopfleet.shard.outlook import SURE, Outlook
@@ -49,7 +49,10 @@ class Discovery:
         if most == math.inf or request in (sent := self._held_at(flow.target)):
             return False
         if is_full := len(sent) >= most:
-            self._waiting.setdefault(flow.target, deque()).append(request)
+            waiting = self._waiting.setdefault(flow.target, deque())
+            # A live trace's next hop goes before others' looks past a silence, which may be in vain.
+            is_next = request.flags & LIVE and expired_from(flow, request.hop_limit - 1)
+            waiting.insert(0 if is_next else len(waiting), request)
             self._furthest.setdefault(toward(flow), {})
         else:
             sent.append(request)
