@@ -4,15 +4,16 @@ A miss is sure if its *twin*, a probe of the same flow that ends at the same rou
 The planner has no use for most twins, so some are sent from here.
 """
 
+import math
 from collections import defaultdict
-from dataclasses import replace
+from dataclasses import dataclass, field, replace
 
 from hopfleet.core.addresses import Address, is_identity
-from hopfleet.core.bookings import ALIAS, BEYOND, LIVE
+from hopfleet.core.bookings import ALIAS, BEYOND, LIVE, Miss
 from hopfleet.core.probes import Outcome, Result, distance_of
 from hopfleet.shard.agenda import Agenda
 from hopfleet.shard.booker import Booker
-from hopfleet.shard.gauges import Gauges
+from hopfleet.shard.gauges import DEAF_PROBES, Gauges
 from hopfleet.shard.outlook import Outlook
 from hopfleet.shard.requests import Request
 
@@ -21,12 +22,40 @@ SUSPECT, PROBABLE = 0.1, 0.5  # chances of a router, from which on a silence is 
 # Twins are sent for as long as they pay at that router. After that a few probable silences still
 # get one, since a flood may come later, or may have drowned the twins too.
 VAIN_TWINS, SILENCES_FOR_TWIN = 4, 4
+OUTAGE_S = 3.0  # without any reply to a vantage, which no bucket explains
+
+
+@dataclass(slots=True)
+class _Hearing:
+    """One vantage's. Times are those of slots."""
+
+    heard_at: float = -math.inf
+    silences: int = 0  # since then
+    untold: list[Miss] = field(default_factory=list)  # until the next reply shows why
+    outage: tuple[float, float] = (0.0, 0.0)  # the latest
+
+    def hear(self, slot: float) -> list[Miss]:
+        """Take a reply, and return the misses that can now be told."""
+        if slot < self.heard_at:
+            return []
+        misses, self.untold = self.untold, []
+        if self.silences >= DEAF_PROBES and slot > self.heard_at + OUTAGE_S:
+            misses, self.outage = [], (self.heard_at, slot)
+        self.heard_at, self.silences = slot, 0
+        return misses
+
+    def sift(self, miss: Miss, slot: float) -> list[Miss]:
+        if slot > self.heard_at and self.silences >= DEAF_PROBES:
+            self.untold += [miss] * (slot < self.heard_at + OUTAGE_S)
+            return []
+        return [] if self.outage[0] < slot < self.outage[1] else [miss]
 
 
 class Misses:
     def __init__(self, booker: Booker, gauges: Gauges, outlook: Outlook) -> None:
         self._booker, self._gauges, self._outlook = booker, gauges, outlook
         self.twins: list[Request] = []  # for the dispatcher to take
+        self._hearing: defaultdict[int, _Hearing] = defaultdict(_Hearing)
         self._vain: defaultdict[Address, float] = defaultdict(float)  # twins, by identity
         self._nameless: dict[tuple[int, int], Address] = {}  # by vantage and hop; in no footprint
         self._due: Agenda[tuple[int, Result | None]] = Agenda()  # ids, with each earlier twin
@@ -51,6 +80,8 @@ class Misses:
     def take(self, request: Request, result: Result, router: Address | None) -> None:
         """Call before the result goes into its flow."""
         twin = request.flow.results.get(result.hop_limit)
+        if result.responder:
+            self._booker.misses += self._hearing[request.flow.vantage].hear(request.slot)
         if result.outcome is Outcome.TIME_EXCEEDED:
             place = request.flow.vantage, result.hop_limit
             self._nameless.pop(place, None)
@@ -58,6 +89,8 @@ class Misses:
                 self._nameless[place] = router
         if result.outcome is Outcome.UNANSWERED:
             request.missed_at = None
+            hearing = self._hearing[request.flow.vantage]
+            hearing.silences += request.slot > hearing.heard_at
             if twin and not twin.responder:  # a wave's replies all come before its silences
                 twin = self._answered[0].get(twin.id) or self._answered[1].get(twin.id, twin)
             if twin and twin.responder:
@@ -120,7 +153,7 @@ class Misses:
             request.missed_at = self._booker.on_calendar(request.slot)
         if request.missed_at is not None:
             miss = router, request.missed_at, request.flow.vantage, refused, is_sure
-            self._booker.misses.append(miss)
+            self._booker.misses += self._hearing[request.flow.vantage].sift(miss, request.slot)
 
 
 def _is_refusal(result: Result) -> bool:
