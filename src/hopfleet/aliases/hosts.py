@@ -116,6 +116,9 @@ class Hosts:
             elif not host and identity in self._hosts and replies >= LOCATED_REPLIES:
                 changed[identity] = None
                 self._due[self._hosts.pop(identity)] = None  # which it may merely have outgrown
+            # Only its head can take a family to another, and that may be seldom asked.
+            if host and (head := self._last_unlisted(identity)) not in looked:
+                self._due[head] = None
         return changed, standings
 
     def _weigh(self, identity: Address) -> list[int]:
@@ -251,8 +254,14 @@ class Hosts:
     def _others(self, identity: Address, columns: list[int]) -> Iterator[Address]:
         """Their identities, until a few are outside its family."""
         identities, found, outside = self._identities, {identity}, 0
+        listed: set[Address] = set()
         for other in (identities.name_of(self._addresses[each]) for each in columns):
             if other in found or not is_identity(other):
+                continue
+            if identities.is_listed(other):  # these must not crowd the others out
+                if other not in listed and len(listed) < CANDIDATES:
+                    listed.add(other)
+                    yield other
                 continue
             found.add(other)
             is_outside = identity not in self._hosts_of(other)
@@ -268,6 +277,9 @@ class Hosts:
             if host := self._hosts.get(identity):
                 identity = self._identities.name_of(host)
         return list(chain)
+
+    def _last_unlisted(self, identity: Address) -> Address:
+        return [it for it in self._hosts_of(identity) if not self._identities.is_listed(it)][-1]
 
     def _is_explored(self, identity: Address) -> bool:
         identities, weight = self._identities, self._weight(identity)

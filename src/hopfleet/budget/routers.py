@@ -76,8 +76,8 @@ class Router(Account):
 
 
 class Family(Account):
-    __slots__ = ("busiest", "size")
-    busiest: Interface  # stands for all in the streams' samples, which it takes along if it leaves
+    __slots__ = ("head", "size")
+    head: Interface  # stands for all in the streams' samples, which it takes along if it leaves
     size: int
 
 
@@ -354,8 +354,8 @@ class Routers(dict[Address, Interface]):
             self._budget_listed(whole)
             if whole.hosted:
                 self._open_family(whole, taken)
-                busiest = whole.family.busiest
-                pieces += [it for it in whole.hosted if getattr(it, "head", None) is not busiest]
+                head = whole.family.head
+                pieces += [it for it in whole.hosted if getattr(it, "head", None) is not head]
         for piece in wholes | dict.fromkeys(pieces):
             self._share_accounts(piece)
             self.review(piece)
@@ -379,8 +379,10 @@ class Routers(dict[Address, Interface]):
                 family.owe(account.owed_s(self.now) * min(part, 1), self.now)
         family.size = before.total()
         unlisted = [each for each in (whole, *whole.hosted) if not each.name]
-        if not hasattr(family, "busiest") or family.busiest.router not in unlisted:
-            family.busiest = max(unlisted, key=attrgetter("replies")).interface
+        if whole.name and whole.pace.budget.rate <= self.usual.budget.rate:
+            family.head = whole.interface
+        elif not hasattr(family, "head") or family.head.router not in unlisted:
+            family.head = max(unlisted, key=attrgetter("replies")).interface
         taken.add(family)
         self.set_pace(whole.family, pace(least(whole.pace.budget, self.usual.budget), self._share))
         lodgers = 0 if whole.name else sum([piece.standing.is_lodger for piece in whole.hosted])
@@ -392,8 +394,10 @@ class Routers(dict[Address, Interface]):
         for name in ("block", "head") if router.hosted else ("block", "head", "family"):
             if hasattr(router, name):
                 delattr(router, name)
+        if whole.hosted and not (router.name or router is whole.family.head.router):
+            router.head = whole.family.head
         if router is not whole:
-            router.family, router.head = whole.family, whole.family.busiest
+            router.family = whole.family
             # A hub whose addresses keep coming to light makes way for their first replies.
             whole.family.owe(was_new * router.replies * whole.family.slot_s, self.now)
         if not (whole.name or router.is_located or whole.is_located):
