@@ -10,7 +10,7 @@ from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fragments, Hashed, PortReply, Quirk
 from hopfleet.lab.simulator import simulate
 from hopfleet.shard.keeper import Keeper
-from tests.budget.test_hubs import scattered
+from tests.budget.test_hubs import EGRESS, scattered
 from tests.budget.test_overruns import overrun, tally
 from tests.budget.test_pieces import in_block
 
@@ -67,6 +67,9 @@ def hub(nexts, width, **traits):
 
 HUBS = {
     "half listed": lambda: hub(1, 1, inventory=True, rate=40),
+    "half listed, from its egresses": lambda: hub(24, 2, inventory=True, source=EGRESS),
+    "unlisted, from its egresses": lambda: hub(24, 2, source=EGRESS),
+    "unlisted, without Echoes": lambda: hub(12, 6, echoes=False, port_reply=PortReply.NONE),
     "unlisted": lambda: hub(12, 6),
     "unlisted, with a counter": lambda: hub(12, 6, fragments=Fragments.SHARED_COUNTER),
 }
@@ -82,6 +85,6 @@ def test_a_hub_has_one_budget(tmp_path, kind):
         else it
         for it in network.job().inventory
     )
-    run = play(network, replace(network.job(), inventory=inventory), tmp_path, limit_s=45)
+    run = play(network, replace(network.job(), inventory=inventory), tmp_path, limit_s=40)
     assert tally(drawing, run, "hub")["requests"] > 300
     assert not overrun(drawing, run)

@@ -5,7 +5,7 @@ balancer lie in one place too. They get shares of their own once their links hav
 """
 
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, KeysView, Mapping
 from functools import cache
 from itertools import islice
 from typing import NamedTuple
@@ -150,7 +150,8 @@ class Hosts:
             # Not every egress shows as one. But two busy routers must not share on less evidence.
             is_likely = weight < BUSY_REPLIES or identities.give_signals(identity, other)
             is_kindred = is_alike or egresses + (position.is_echoed and is_likely) >= 2
-            is_kindred = is_kindred or self._may_balance_by_source(columns, self._columns_of(other))
+            if position.is_echoed and not is_kindred:
+                is_kindred = self._may_balance_by_source(columns, self._columns_of(other))
             is_listed, is_small = identities.is_listed(other), 2 * self._weight(other) < weight
             if is_small and not is_listed:  # pieces grow side by side
                 outgrown += [other] * (is_kindred and self._hosts_of(other)[-1] in heads)
@@ -182,10 +183,7 @@ class Hosts:
 
     def _may_balance_by_source(self, one: list[int], other: list[int]) -> bool:
         """Other vantages take other links of a bundle, so their next addresses part nothing."""
-        a, b = (
-            {self._identities.name_of(self._addresses[far]) for far in self._onward(each)}
-            for each in (one, other)
-        )
+        a, b = self._next_routers(one), self._next_routers(other)
         return not (a.isdisjoint(b) or self._positions.share_a_vantage(one, other))
 
     def _may_lodge(self, identity: Address, host: Address) -> bool:
@@ -221,6 +219,24 @@ class Hosts:
                 or identities.are_close(identity, other)
             ):
                 yield other, False
+        # Without Echoes, nothing places what other vantages see, until their links meet.
+        for other in (
+            () if position.is_echoed else self._others(identity, self._converging(columns))
+        ):
+            theirs = self._columns_of(other)
+            if not (positions.of(theirs).is_echoed or positions.share_a_vantage(columns, theirs)):
+                yield other, False
+
+    def _converging(self, columns: list[int]) -> list[int]:
+        """Addresses that lead to its next routers by any link, the busiest first."""
+        routers = islice(self._next_routers(columns), CANDIDATES)
+        fars = [far for router in routers for far in self._columns_of(router)[:COMPARED_STEPS]]
+        nears = {near: None for far in fars for near in self._steps.before[far]}
+        return sorted(nears, key=self._counts[2].item, reverse=True)
+
+    def _next_routers(self, columns: list[int]) -> KeysView[Address]:
+        addresses = (self._addresses[far] for far in self._onward(columns))
+        return dict.fromkeys(map(self._identities.name_of, addresses)).keys()
 
     def _forwarding_alike(self, columns: list[int]) -> list[int]:
         """Addresses of identities that lead to several of its next ones, the busiest first."""

@@ -401,8 +401,9 @@ class Routers(dict[Address, Interface]):
             # A hub whose addresses keep coming to light makes way for their first replies.
             whole.family.owe(was_new * router.replies * whole.family.slot_s, self.now)
         if not (whole.name or router.is_located or whole.is_located):
-            router.head = self._newcomers(router.identity[:BLOCK_BYTES])
-            router.block = router.head.router
+            newcomers = self._newcomers(router.identity[:BLOCK_BYTES])
+            router.block = newcomers.router
+            router.head = whole.family.head if whole.hosted else newcomers
 
     def is_most(self, block: bytes) -> bool:
         """Whether most of the network is numbered from it."""
