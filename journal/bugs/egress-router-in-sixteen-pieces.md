@@ -6,6 +6,6 @@ It answers from its egresses, and gives no Echo Reply, fragment id or Port Unrea
 In the 50 s around the drops, 585 of its 938 replies were to the reading of 17 looping prefixes, from 443 vantages. Searches drew 263.
 
 So the calendars were kept, and their sum was too much. Counting unlike replies against a merge ([e001d467](hub-merged-into-strangers.md)) does not bear on it, since nothing was merged.
-Not tried: booking the probes of one origin's loops against one account, whichever address answers.
+Since then, the probes of one origin's loops are [booked against one account](grafts-met-at-one-last-hop.md), whichever address answers. That has not been rerun on this network.
 
 The warm round that followed was worse: the same router dropped 89 replies, at a peak of 116, and another of 18 interfaces dropped 5.

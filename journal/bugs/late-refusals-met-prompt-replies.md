@@ -5,7 +5,7 @@ A refusal that waits for neighbour discovery spends its token 3 s after its slot
 The others took one slot each, and could come at the full share while prompt replies did too.
 
 ## Fix
-Since 25f1441, once a shard has seen a bunch, every held refusal is charged twice. Late ones then come at half the share at most. Until the first bunch, the two kinds can still add up to the whole budget.
+Since 25f1441, once a shard has seen a bunch, every held refusal is charged twice. Late ones then come at half the share at most. Every late refusal is [now](host-went-down-after-answering.md) charged twice, bunch or not.
 
 ## Test
 `tests/budget/test_bunched_errors.py`.

@@ -8,10 +8,11 @@ from itertools import accumulate
 import pytest
 
 from hopfleet.budget import pace as pacing
-from hopfleet.budget.pace import TIMING_SPREAD_S, pace, slot_rate
-from hopfleet.budget.routers import LEAST_ROOM
-from hopfleet.core.job import Budget
+from hopfleet.budget.pace import BESIDE_PART, TIMING_SPREAD_S, pace, slot_rate
+from hopfleet.budget.routers import LEAST_ROOM, Routers
+from hopfleet.core.job import Budget, Job, Settings
 from hopfleet.lab.emulator.buckets import Bucket
+from tests.budget.test_calendar import JOB, SLOW, Counter, address, claim, most_excess
 
 BUDGETS = [Budget(100, 10), Budget(10, 5), Budget(10, 1), Budget(2.5, 2), Budget(1, 1)]
 BUDGETS += [Budget(100, 100), Budget(1000, 50)]
@@ -75,3 +76,19 @@ def test_a_pace_keeps_within_the_share(budget, share):
     safe = pace(budget, share)
     assert 0 < safe.reserve < 1 / safe.slot_s
     assert safe.slot_s >= 1 / min(share * budget.rate, slot_rate(budget))
+
+
+def test_surprises_fit_beside_the_slots_of_any_share():
+    assert (1 + BESIDE_PART) / pace(Budget(100, 50), 1.0).slot_s < 100
+
+
+def test_a_learned_limit_has_no_more_than_the_configured_burst():
+    job = Job(range(10), (), (), settings=Settings(budget=Budget(100, 1)))
+    assert Routers(job, 0.0).learned(50).budget == Budget(50, 1)
+
+
+def test_the_last_of_many_routers_in_a_claim_is_booked_too():
+    counter, others = Counter(JOB), [(address(100 + n), -0.001) for n in range(30)]
+    counter.book((*claim(n, [])[:7], (), (*others, (SLOW, 1.0))) for n in range(30))
+    counter.run(5)
+    assert len(counter.slots) == 30 and most_excess(list(counter.slots.values()), 10) < 2

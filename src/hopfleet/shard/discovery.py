@@ -22,6 +22,7 @@ DISCOVERY_S = 3.0  # RFC 4861
 # Of the burst: at first, and once a bunch has been seen.
 FIRST_PART, HELD_PART = 0.3, 0.2
 UNEVEN_HOPS = 2  # by which another flow's way may be shorter
+LOOK_S = 0.09  # between two looks for places that silences have left
 DARK_S = 5.0  # for which a silence counts
 
 _Last: TypeAlias = (
@@ -41,7 +42,8 @@ class Discovery:
         self._sent: dict[Address, list[Request]] = {}
         self._waiting: dict[Address, deque[Request]] = {}
         self._freed: dict[Address, None] = {}  # where any that waits may no longer have to
-        self._now = self._swept_at = 0.0
+        self._answered: dict[Address, None] = {}  # where the first may not
+        self._now = self._looked_at = self._swept_at = 0.0
 
     def holds(self, request: Request) -> bool:
         """Whether the probe must wait. If so, a later `tick` returns it."""
@@ -62,13 +64,17 @@ class Discovery:
         """It has been answered, or will not be sent."""
         if request in (sent := self._sent.get(request.flow.target, [])):
             sent.remove(request)
+            self._answered[request.flow.target] = None
 
     def tick(self, now: float) -> list[Request]:
         self._now = now
         again = [each for address in self._freed for each in self._waiting.pop(address, ())]
         self._freed, released = {}, [each for each in again if not self.holds(each)]
-        for address, waiting in list(self._waiting.items()):
-            sent = self._held_at(address)
+        if now >= self._looked_at + LOOK_S:
+            self._looked_at, self._answered = now, dict.fromkeys(self._waiting)
+        due, self._answered = [a for a in self._answered if a in self._waiting], {}
+        for address in due:
+            waiting, sent = self._waiting[address], self._held_at(address)
             while waiting and len(sent) < (most := self._most_beside(waiting[0])):
                 released.append(waiting.popleft())
                 if most < math.inf:

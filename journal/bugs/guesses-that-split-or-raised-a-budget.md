@@ -1,0 +1,30 @@
+# Guesses split a router's budget, or raised it
+
+An independent test of pacing found four ways in which a guess about aliases overran a router.
+
+| how it showed | cause | fix |
+|---|---|---|
+| An unlisted router got a listed neighbour's 1,000 a second, and dropped up to 299. | Votes merged them, and the identity took the listed budget. | An account with an unlisted address has the least rate and burst of both. |
+| A router with half of its interfaces listed got two shares. | A listed router was never a host, got no Echoes, and its listing passed for a common source that parts others. | It hosts pieces like any other, on more evidence, and their family has its budget. |
+| A warm round split a router whose aliases were confirmed: peak 141. | They were mere votes, and a hub that picks links by source gives its pieces different next addresses. | Confirmed aliases share a family all round. Links part only what one vantage has seen. |
+| Four routers became one between rounds: peak 147. | The last map's replies counted as this round's, so each started at a full share. | Every address is a newcomer in every round. |
+
+## More of the kind
+Drawn hubs of 24 ingresses, with each link in a /48 of its own and a keeper that counts 20,000 interfaces, showed these while the fix was made:
+
+- Families that joined or parted forgot what was booked (peak 183). Pieces now bring their part along.
+- A piece that outgrew its host left the family, and a chain of over six hosts could close into a ring.
+- Streams sampled a family under a name that changed with its head, or under each newcomer's block, and so never learned its share. A family now has one name, and is also booked for the pieces that a footprint leaves out.
+- Ingresses without Echoes, each seen by another vantage, had nothing to compare (peak 187). They share slots while they lead to one router and are unexplored.
+
+A hub that answers from 48 egresses and ignores Echoes still dropped 3 replies on one seed of four, at a peak of 87.
+
+## What failed
+- Taking a listed router as the first host: pieces went to different listed neighbours. Now only a family's head does.
+- Booking the router that last answered a blind probe at the same vantage and hop: 4 of 8 rounds still overran.
+
+## Test
+`tests/budget/test_guesses.py`, `tests/budget/test_routers.py`.
+
+## Cost
+See [the grafts](grafts-met-at-one-last-hop.md); it was not measured by itself.
