@@ -138,6 +138,7 @@ struct Claim {
     double rank, order, not_before, delay_s, arrival, since;
     int vantage, flags, moves, passes;
     unsigned char hop_limit, checked;
+    Chance awaited;              /* see `keep_cause` */
     Chance checks[MOST_CHECKED]; /* its doubtful routers when it was booked */
     Outlook outlook;
 };

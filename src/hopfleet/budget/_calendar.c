@@ -61,6 +61,19 @@ static int note_wait(const Claim *claim, Timeline *cause, double seconds) {
     return failed;
 }
 
+/* While claims wait for a router, their streams hear only of others and forget it. The whole queue
+ * would then leave at once. So a claim keeps the chance for which it waits. */
+static void keep_cause(Claim *claim, const Entries *entries, const Account *blocking) {
+    for (const Entry *each = entries->at; each < entries->at + entries->count; each++) {
+        const Account *router = each->account;
+        if (!each->interface || router->is_shadow || is_tight(router)) continue;
+        double chance = each->doubtful ? each->doubtful : each->chance;
+        if ((router == blocking || router->family == (PyObject *)blocking) &&
+            chance > larger(each->named, claim->awaited.chance))
+            claim->awaited = (Chance){each->interface, chance};
+    }
+}
+
 /* Book a claim, or queue it at the account that holds it up. `turn` is the one that it waited at.
  */
 static Fate attempt(Scheduler *sched, Claim *claim, Timeline *turn, double now) {
@@ -101,6 +114,7 @@ static Fate attempt(Scheduler *sched, Claim *claim, Timeline *turn, double now) 
         if (note_wait(claim, cause, arrival - soonest(claim, now))) return FAILED;
         return commit(claim, &entries, arrival, now) ? FAILED : BOOKED;
     }
+    keep_cause(claim, &entries, blocking->account);
     if (enqueue(sched, blocking->line, waiter_of(claim, blocking))) return FAILED;
     if (blocking->line == turn) return STAYS;
     return turn && ++claim->passes > FREE_PASSES ? BOUNCED : MOVED;

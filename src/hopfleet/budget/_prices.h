@@ -101,6 +101,10 @@ static int price(Scheduler *sched, const Claim *claim, double now, Entries *entr
         double reserved_s = foresee_by_stream(entries, o->streams[i], &unplaced);
         spacings_s[i] = larger(reserved_s, spacing_s(sched, o, i));
     }
+    if (claim->awaited.interface) {
+        Entry *entry = entry_of(entries, claim->awaited.interface->router);
+        entry->chance = larger(entry->chance, claim->awaited.chance);
+    }
     for (int i = 0, routers = entries->count; i < routers; i++) {
         Entry *entry = &entries->at[i];
         Account *router = entry->account;
