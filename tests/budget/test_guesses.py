@@ -13,7 +13,6 @@ from hopfleet.shard.keeper import Keeper
 from tests.budget.test_hubs import EGRESS, scattered
 from tests.budget.test_overruns import overrun, tally
 from tests.budget.test_pieces import in_block
-from tests.support.known import known_issue
 
 
 def keeper_of_a_large_network(*arguments, **options):
@@ -78,17 +77,7 @@ HUBS = {
 
 @pytest.mark.parametrize("kind", HUBS)
 def test_a_hub_has_one_budget(tmp_path, kind):
-    check_hub(HUBS[kind](), tmp_path)
-
-
-@known_issue("An unlisted hub that ignores probes")
-def test_even_one_without_echoes_that_answers_from_its_egresses(tmp_path):
-    for nexts in 60, 48, 40, 36, 30, 24:
-        drawing = hub(nexts, 2, source=EGRESS, echoes=False, port_reply=PortReply.NONE)
-        check_hub(drawing, tmp_path / str(nexts))
-
-
-def check_hub(drawing, tmp_path):
+    drawing = HUBS[kind]()
     network, name = scattered(drawing.network()), f"core-{drawing.names.index('hub')}"
     inventory = tuple(
         structs.replace(it, addresses=it.addresses[: len(it.addresses) // 2])

@@ -12,6 +12,7 @@ from hopfleet.shard.identifier import Evidence
 from hopfleet.shard.keeper import Keeper
 from hopfleet.shard.news import write_news
 from tests.budget.test_calendar import Counter, claim, most_excess
+from tests.support.known import known_issue
 
 JOB = Drawing(4).sites("core edge").network().job()
 BUDGET = Budget()
@@ -63,6 +64,11 @@ def test_busy_pieces_have_one_routers_share(count, replies, is_tied):
 
 def test_pieces_that_neighbours_have_numbered_are_known_by_where_they_lie():
     assert_fits(ask_all([in_block(n, 1) for n in range(3)], 2_000))
+
+
+@known_issue("An unlisted hub that ignores probes")
+def test_even_pieces_without_echoes_that_seem_to_lie_in_different_places():
+    assert_fits(ask_all([in_block(n, 1) for n in range(16)], 400, hops_apart=1))
 
 
 def test_routers_in_other_places_need_not_wait():

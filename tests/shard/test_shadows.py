@@ -38,7 +38,7 @@ def test_all_count_until_hosts_answer_right_behind_the_router_and_again_once_oth
 def test_repeats_of_a_silence_share_a_whole_slot():
     outlook, request = Outlook(Drawing().sites("core edge").network().job(), Gauges(8)), Request()
     request.hop_limit, request.flags, request.footprint = 6, 0, ((None, 0.9),)
-    booked = []
+    request.step, booked = "span", []
     for vantage in 0, 1, 0, 0, 1:
         request.flow = Flow(vantage, Method.UDP, TARGET, 0)
         booked.append({a for a, chance in outlook.chances(request)[0] if chance == -1})
