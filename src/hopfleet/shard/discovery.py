@@ -52,7 +52,7 @@ class Discovery:
             return False
         if is_full := len(sent) >= most:
             waiting = self._waiting.setdefault(flow.target, deque())
-            # A live trace's next hop goes before others' looks past a silence, which may be in vain.
+            # A live trace's next hop goes before looks past a silence, which may be in vain.
             is_next = request.flags & LIVE and expired_from(flow, request.hop_limit - 1)
             waiting.insert(0 if is_next else len(waiting), request)
             self._furthest.setdefault(toward(flow), {})
