@@ -51,7 +51,7 @@ def test_two_readings_are_both_named(tmp_path):
         ("unfinished", None, "ambiguous", [ip(5), ip(6)]),
         ("unfinished", None, None, []),
     ]
-    *_, line = render.detailed_route(detailed_route(map_, "v0", prefix(0)), False)
+    *_, line, _ = render.detailed_route(detailed_route(map_, "v0", prefix(0)), False)
     assert line.startswith("basis: likely") and line.endswith(f"{ip(3)} or {ip(4)}")
     assert f"{ip(5)} or {ip(6)}" in "".join(render.unfinished(unfinished(map_)))
     assert f'"ambiguous","{ip(5)} {ip(6)}"' in b"".join(csv(map_, "destinations")).decode()
