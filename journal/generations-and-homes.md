@@ -17,8 +17,8 @@ the old machine of a replaced one unseated the new, and a caller with a short li
 `Marks.restored` moves the names to `former`. Such a disk joins a running generation if it is an old copy of it, or comes from the same backup. If it meets none, it founds one.
 Writers say which generation they first heard from, so a shard that outlives a restore is fenced.
 
-`coordinator/greetings.py` judges whether a replica is still of the set. One witness is enough to say that it was replaced. Word of a restore counts only if the replica has no majority of its own,
-or a trial restore on one machine would stop the other two. A start waits for the others' answers only until they make a majority or have failed, so a lone replica still serves its errors.
+`coordinator/greetings.py` judges whether a replica is still of the set. One witness is enough to say that it was replaced, or that the fleet was restored without it.
+A start waits for the others' answers only until they make a majority or have failed, so a lone replica still serves its errors.
 
 ## What is left
-A replica of an earlier release does not ask before it takes a seat in etcd. Seven replicas that are restored on three leave four that are a majority of the old list. They cannot change the new fleet, but only a missing majority stops them.
+A replica of an earlier release does not ask before it takes a seat in etcd. A whole old majority that reaches none of the restored replicas runs on as a fleet of its own.

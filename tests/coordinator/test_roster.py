@@ -120,6 +120,24 @@ def test_the_old_machine_of_a_replaced_replica_does_not_run_beside_it(start, fou
     assert start(moved="ab", late="c", a="abc", b="abc", c="abc") == [RUNS, RUNS, REFUSED]
 
 
+def test_nor_does_it_keep_the_name_that_it_took_with_an_empty_disk(start, founded, tmp_path):
+    fleet = dict.fromkeys("abn", "abc")
+    assert start(moved="ab", **fleet) == [RUNS] * 3
+    shutil.rmtree(tmp_path / "c")
+    assert start(moved="ab", late="n", **fleet, c="abc") == [RUNS] * 3 + [STOPS]
+
+
+def test_nor_does_it_lock_out_one_that_is_restored(start, founded, tmp_path):
+    for machine, name in "aa", "bb", "nc", "cc":
+        if machine != "c":
+            shutil.rmtree(tmp_path / machine, ignore_errors=True)
+        store = tmp_path / machine / name / "store"
+        asyncio.run(Disk(store).remember(Marks(names=frozenset({1}), is_named=True)))
+        if machine != "c":
+            mark_restored(store)
+    assert start(moved="ab", late="n", **dict.fromkeys("abnc", "abc"))[:3] == [RUNS] * 3
+
+
 def test_a_replacement_that_no_other_file_lists_can_be_gone_back_on(start, founded):
     assert start(a="abc", b="abc", n="abc") == [RUNS] * 3
     assert start(late="c", a="abc", b="abc", c="abc") == [RUNS] * 3
@@ -140,10 +158,15 @@ def test_a_replica_that_a_restore_has_removed_does_not_run(start, tmp_path, befo
         (tmp_path / each / each / "replicas").unlink()
         mark_restored(tmp_path / each / each / "store")
     lists, fleet = dict.fromkeys(after, after) | {before[-1]: before}, [RUNS] * len(after)
-    assert start(late=after, **lists)[:-1] == fleet
+    assert start(late=after, **lists) == [*fleet, STOPS]
     name_stores(after, 2)
-    assert start(late=before[-1], **lists) == [*fleet, REFUSED]
-    assert start(cut_off=before[-1], **lists) == [*fleet, STOPS]
+    for how, fate in ("late", REFUSED), ("cut_off", STOPS):
+        (tmp_path / before[-1] / before[-1] / "retired").unlink()
+        assert start(**{how: before[-1]}, **lists) == [*fleet, fate]
+    (tmp_path / before[-1] / before[-1] / "retired").unlink()
+    removed = dict.fromkeys(before[len(after) :], before)  # perhaps a majority of their list
+    assert start(late=after, **lists | removed) == fleet + [STOPS] * len(removed)
+    assert start(**removed) == [REFUSED] * len(removed)
 
 
 def test_one_that_founded_a_fleet_alone_stops_when_the_others_return(start, founded, tmp_path):

@@ -105,6 +105,11 @@ class EtcdStore:
         }
         return bool((await self.send("kv/txn", transaction)).get("succeeded"))
 
+    async def go_through(self, endpoint: str) -> None:
+        """From now on. Raise Unavailable unless that member has a quorum."""
+        await self._gateway.post(endpoint, "kv/range", {"key": _key("")}, TIMEOUT_S)
+        self._endpoints.sort(key=lambda each: each != endpoint)
+
     async def send(self, path: str, body: Json) -> Json:
         """Make a call that must not be repeated. A read first finds a member with a quorum."""
         endpoint, _ = await self._read("kv/range", {"key": _key("")})

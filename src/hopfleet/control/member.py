@@ -85,12 +85,12 @@ async def run_member(
     members: Sequence[Member],
     data_dir: Path,
     credentials: Path,
-    may_join: Callable[[], Awaitable[bool]] | None = None,
+    may_join: Callable[[str], Awaitable[bool]] | None = None,
 ) -> None:
     """Keep this member's etcd running until cancelled. `credentials` is their directory.
 
-    etcd is a child of the calling thread, and dies with it. `may_join` is asked before any seat
-    in a running cluster is touched.
+    etcd is a child of the calling thread, and dies with it. Before any seat in a running cluster
+    is touched, `may_join` is asked with the name of a member of that.
     """
     find_etcd()
     names = [member.name for member in members]
@@ -124,7 +124,7 @@ class _Guard:
         self._cut_from = frozenset[str]()  # when its etcd was last stopped
         self._calls: set[asyncio.Task[None]] = set()
 
-    async def run(self, may_join: Callable[[], Awaitable[bool]] | None) -> None:
+    async def run(self, may_join: Callable[[str], Awaitable[bool]] | None) -> None:
         self._server.handle(
             _STATUS, lambda *_: replace(self._status, remoteness_s=self._placing.remoteness_s)
         )
@@ -180,13 +180,17 @@ class _Guard:
             await asyncio.wait(calls, timeout=SURVEY_TIMEOUT_S)
         return dict(statuses)
 
-    async def _wait_for_quorum(self, may_join: Callable[[], Awaitable[bool]] | None) -> None:
-        while True:
-            with suppress(Unavailable):
-                await self._cluster.get(membership.ROLE)
-                if may_join is None or await may_join():
-                    return
-                await asyncio.sleep(RUNNING_POLL_S)
+    async def _wait_for_quorum(self, may_join: Callable[[str], Awaitable[bool]] | None) -> None:
+        async def until_let_in(other: Member) -> None:
+            while True:
+                with suppress(Unavailable):
+                    await self._cluster.go_through(other.client)
+                    if may_join is None or await may_join(other.name):
+                        return await self._cluster.go_through(other.client)
+                await asyncio.sleep(2 * WAITING_POLL_S)
+
+        others = (each for each in self._members if each != self._me)
+        await _first(*map(until_let_in, others), asyncio.sleep(math.inf))
 
     async def _wait_for_plan(self, disk: Disk) -> Plan | None:
         loop = asyncio.get_running_loop()

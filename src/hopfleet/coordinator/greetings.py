@@ -5,14 +5,14 @@ A replica is of the set if it has the fleet's generation and list, and nobody ha
 
 import asyncio
 import secrets
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Collection
 from contextlib import closing, suppress
 from enum import IntEnum
 
 import msgspec
 
 from hopfleet.coordinator.config import Config, Replica
-from hopfleet.coordinator.stored_set import Home, accepted, names_of, read_homes, refusal
+from hopfleet.coordinator.stored_set import Home, accepted, names_of, read_homes, refusal, retire
 from hopfleet.net import Client, Method, Network, Refused, Unavailable
 from hopfleet.store.disk import read_marks
 from hopfleet.store.marks import Marks
@@ -48,8 +48,20 @@ class Greeting(msgspec.Struct, frozen=True):
         grown = names_of(other.accepted)
         lists = {other.replicas, grown, grown[:-NEWCOMERS]}
         is_alike = self.replicas in lists or names_of(self.accepted) == other.replicas
-        is_ours = not self.generation.contradicts(other.generation)
+        both = self.generation, other.generation
+        is_open = any(each.is_restored for each in both) and any(each.is_named for each in both)
+        is_ours = not (is_open or Marks.contradicts(*both))
         return other.basis is Basis.ADMITTED and is_alike and is_ours
+
+    def is_outlived_by(self, other: "Greeting") -> bool:
+        """The other comes from a restore of this one's generation, which has left this one out."""
+        ours, theirs = self.generation, other.generation
+        is_founding = other.basis is Basis.ADMITTED or len(other.replicas) == 1
+        is_dropped = is_founding and theirs.is_restored and self.name not in other.replicas
+        return bool(ours.names & theirs.former) and (is_dropped or ours.is_other_than(theirs.names))
+
+    def lists(self, name: str, address: str) -> bool:
+        return any((each.name, each.address) == (name, address) for each in self.listed)
 
     def has_majority(self, answers: Collection["Greeting"]) -> bool:
         return 2 * (1 + sum(map(self.is_backed_by, answers))) > len(self.replicas)
@@ -77,6 +89,12 @@ def own_greeting(config: Config, name: str, basis: Basis) -> Greeting:
 
 def dismissal(config: Config, own: Greeting, answers: Collection[Greeting]) -> str | None:
     """Why a replica is no longer of the set, going by those at the addresses that it lists."""
+    for other in filter(own.is_outlived_by, answers):
+        reason = (
+            f"the fleet has been restored on {', '.join(other.replicas)}, says {other.name}. "
+            f"If {own.name} is to take part, restore the same backup here"
+        )
+        return retire(config, own.name, reason)
     home = own.homes.get(own.name)
     for other in filter(own.is_backed_by, answers):
         last = other.homes.get(own.name)
@@ -90,24 +108,15 @@ def dismissal(config: Config, own: Greeting, answers: Collection[Greeting]) -> s
     for other in others:
         if other.replicas != own.replicas and 2 * len(others) > len(own.replicas):
             return str(refusal(config, other.replicas, f"replica {other.name}"))
-        ours, theirs = own.generation, other.generation
-        if ours.contradicts(theirs) and ours.names & theirs.former:
-            return (
-                f"the fleet has been restored on {', '.join(other.replicas)}, says {other.name}, "
-                f"and {config.data / own.name} is from before. If {own.name} is to take part, "
-                "restore the same backup here"
-            )
     return None
 
 
-async def canvass(
-    own: Greeting, network: Network, ask: Callable[[Client], Awaitable[Greeting]]
-) -> list[Greeting]:
+async def canvass(own: Greeting, network: Network) -> list[Greeting]:
     """The others' answers, as soon as they make a majority with this one or no more will come."""
 
     async def answer(address: str) -> Greeting | None:
         with closing(Client(network, address)) as client, suppress(Refused, Unavailable):
-            return await ask(client)
+            return await client.call(GREET, own, ANSWER_S)
         return None
 
     answers: list[Greeting] = []
@@ -123,15 +132,14 @@ async def canvass(
     return answers
 
 
-async def is_of_the_set(config: Config, name: str) -> bool:
-    """Whether a majority says so just now."""
-    own = own_greeting(config, name, Basis.ADMITTED)
-
-    async def ask(client: Client) -> Greeting:
+async def is_of_the_set(config: Config, name: str, witness: str) -> bool:
+    """Whether that replica says so just now."""
+    with closing(Client(config.network(), config.replica(witness).address)) as client:
         try:
-            return await client.call(INTRODUCE, None, ANSWER_S)
+            answer = await client.call(INTRODUCE, None, ANSWER_S)
+        except Unavailable:
+            return False
         except Refused:  # an earlier release cannot tell
-            return own
-
-    answers = await canvass(own, config.network(), ask)
-    return own.has_majority(answers) and not dismissal(config, own, answers)
+            return True
+    own = own_greeting(config, name, Basis.ADMITTED)
+    return own.is_backed_by(answer) and not dismissal(config, own, [answer])

@@ -35,6 +35,7 @@ async def fence_loaders(store: Store, epoch: int, used: int = 0) -> None:
 async def squared(state: State, store: Store, config: Config) -> State:
     highest, before = await store.highest(), state.duty
     state = replace(state, used=max(state.used, highest.used))
+    state = replace(state, outlived=tuple(sorted(highest.outlived)))
     used, ended = state.latest_round, state.last_published
     if highest.round and (state.unchecked or not used) and config.only_round is None:
         # These disks may be a backup, while agents hold results of the epochs that followed it.

@@ -30,7 +30,7 @@ from hopfleet.coordinator.proxy import mount_proxy
 from hopfleet.coordinator.revocations import Revocations
 from hopfleet.coordinator.roles import start_role
 from hopfleet.coordinator.roster import Roster
-from hopfleet.coordinator.state import LEADER, STATE_KEY, Duty, Seat, succession
+from hopfleet.coordinator.state import LEADER, STATE_KEY, Duty, Seat, decode_state, succession
 from hopfleet.coordinator.status import gather_identities, gather_status
 from hopfleet.coordinator.stored_set import store_list
 from hopfleet.coordinator.view import View
@@ -138,7 +138,7 @@ class _Replica:
                         store.run(),
                         view.follow(),
                         relay.run(),
-                        bar_revoked(server, view.store),
+                        bar_revoked(server, self._config.store(self._name)),  # behind no transfer
                         self._revocations.run(),
                         self._keep_roster(),
                         self._fitness.run(),
@@ -263,7 +263,7 @@ class _Replica:
         seat = msgspec.json.encode(Seat(self._name, self._me.address)).decode()
         while True:
             vacancy = await wait_for_vacancy(view.mirror, LEADER)
-            if self._fitness.stands_aside:
+            if self._fitness.stands_aside or not await self._is_record_ours():
                 await asyncio.sleep(GLANCE_S)
                 continue
             if view.state.round and self._name in view.state.round.crashed:
@@ -274,6 +274,16 @@ class _Replica:
                 continue
             if tenure := await claim(view.control, vacancy, seat, floor=floor):
                 await self._lead(tenure)
+
+    async def _is_record_ours(self) -> bool:
+        """One that a restore has left out may reach the new control store before it is told."""
+        with suppress(Unavailable):
+            state, ours = (
+                decode_state(await self._view.mirror.get(STATE_KEY)),
+                self._roster.own.generation,
+            )
+            return not (state and ours.names and ours.names.issubset(state.outlived))
+        return False
 
     async def _most_share_control(self) -> bool:
         """While `control` is being changed, one replica after another, both stores may work."""
@@ -354,7 +364,8 @@ class _Replica:
 
     async def _is_record_sound(self) -> bool:
         state, incarnations = self._view.state, await self._view.store.incarnations()
-        return not state.is_from_before(incarnations, len(self._config.replicas))
+        is_old = state.is_from_before(incarnations, len(self._config.replicas))
+        return not is_old and await self._is_record_ours()
 
     async def _hold_final_map(self) -> None:
         if (version := self._config.only_round) is None:

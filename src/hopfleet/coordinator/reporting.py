@@ -5,13 +5,13 @@ import time
 from collections.abc import Sequence
 from contextlib import suppress
 
-from hopfleet.coordinator.calls import HISTORY, MAX_EVENTS_BYTES, REPORT, Observed, Office
+from hopfleet.coordinator.calls import HISTORY, MAX_EVENTS_BYTES, OPEN, REPORT, Observed, Office
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.state import LEADER
 from hopfleet.coordinator.view import View
 from hopfleet.core.events import Event, Monitoring, Reading
 from hopfleet.events.log import MAX_PAGE, Page, Query
-from hopfleet.net import Method, Unavailable
+from hopfleet.net import Method, Refused, Unavailable
 from hopfleet.net.wire import Reply, Request
 
 CALL_S = 3.0
@@ -42,7 +42,10 @@ class FleetSink:
         return time.monotonic() - self._reported_at
 
     async def history(self, since: float) -> list[Event]:
-        return await self._insist(HISTORY, since)
+        try:
+            return await self._insist(HISTORY, since)
+        except Refused:  # by a leader of an earlier release
+            return await self._insist(OPEN, None)
 
     async def report(self, events: Sequence[Event], readings: Sequence[Reading] = ()) -> None:
         for start in range(0, len(events) or 1, MAX_PAGE):

@@ -90,6 +90,7 @@ class Roster:
         own = self.own
         others = [each for each in self.heard.values() if own.name in each.replicas]
         others = [o for o in others if o.basis is Basis.ADMITTED and not own.is_backed_by(o)]
+        others = [o for o in others if own.generation.names.isdisjoint(o.generation.names)]
         is_chosen = own.generation.backups  # by a restore
         return next(
             (o for o in others if 2 * len(others) > len(o.replicas) and not is_chosen), None
@@ -100,7 +101,11 @@ class Roster:
         own, name = self.own, greeting.name
         if greeting.basis < own.basis == Basis.ADMITTED:
             places = [each.address for each in own.listed if each.name == name]
-            places += [own.homes[name].address] if name in own.homes else []
+            if home := own.homes.get(name):
+                # A machine that was replaced before, or that a restore left out, gives way.
+                is_stray = home.address in home.earlier or own.generation.is_restored
+                if not (is_stray and any(greeting.lists(name, each) for each in places)):
+                    places.append(home.address)
             runs = await asyncio.gather(*map(self._run_at, places := sorted(set(places))))
             for address, run in zip(places, runs, strict=True):
                 if run and run.name == name and run.run != greeting.run:
@@ -196,6 +201,8 @@ class _Applicant(Roster):
                 return any(_invites(each, own.replicas) for each in answers)
             accepting = [each for each in hosts if names_of(each.accepted) == own.replicas]
             return 2 * len(accepting) > len(hosts[0].replicas)
+        if own.basis is Basis.NOTHING and any(map(own.is_backed_by, self._all())):
+            return any(map(own.is_backed_by, answers))  # its file may be from before a growth
         if Basis.ADMITTED in bases:
             return False
         # Those that a restore has left out may be running, and have no say.
@@ -231,13 +238,12 @@ async def _readmit(config: Config, name: str, network: Network, stored: tuple[st
     running = _before_growth(config) if stored == config.names[:-NEWCOMERS] else config
     stored_set.check_disk(running, name)
     own = own_greeting(running, name, Basis.DATA)
-    answers = await canvass(own, network, lambda client: client.call(GREET, own, ANSWER_S))
+    answers = await canvass(own, network)
     if not any(_invites(each, config.names) for each in answers):
         stored_set.check_disk(config, name)
     _check_twins(own, answers)
     # A replacement that no file has taken up yet, and that is not running, can be gone back on.
-    here = name, config.replica(name).address
-    is_listed = all(here in ((r.name, r.address) for r in each.listed) for each in answers)
+    is_listed = all(each.lists(name, config.replica(name).address) for each in answers)
     if reason := dismissal(running, replace(own, homes={}) if is_listed else own, answers):
         raise InputError(reason)
     _claim_home(running, own, answers)
@@ -248,7 +254,8 @@ def _claim_home(config: Config, own: Greeting, heard: Collection[Greeting]) -> N
     """The time puts it after claims that none of these replicas has heard of."""
     name, address = own.name, config.replica(own.name).address
     last = max(each.homes.get(name, Home(0, "")) for each in (own, *heard))
-    home = last if last.address == address else Home(max(last.turn + 1, time.time_ns()), address)
+    turn, earlier = max(last.turn + 1, time.time_ns()), sorted({*last.earlier, last.address} - {""})
+    home = last if last.address == address else Home(turn, address, tuple(earlier))
     if home != own.homes.get(name):
         stored_set.store_homes(config, name, own.homes | {name: home})
 

@@ -104,6 +104,7 @@ class State(msgspec.Struct, frozen=True):
     forgotten: tuple[int, ...] = ()  # those that only agents know: the disks have gone back
     kept: tuple[Kept, ...] = ()  # blocks that only agents know
     used: int = 0  # the number of the last round that agents know, which may be gone
+    outlived: tuple[int, ...] = ()  # names of the generation that a restore has ended
     problem: str | None = None  # why the last round that was due did not start
     schedule: Schedule | None = None  # from the inputs in force; it overrules the replica's own
     stands_by: bool = False  # for live traces, even before the first round

@@ -17,7 +17,7 @@ from hopfleet.core import durable
 from hopfleet.core.errors import InputError
 from hopfleet.store.quorum import NEWCOMERS
 
-_LIST, _NEWCOMERS, _HOMES = "replicas", "newcomers", "homes"
+_LIST, _NEWCOMERS, _HOMES, _RETIRED = "replicas", "newcomers", "homes", "retired"
 
 
 class Home(NamedTuple):
@@ -25,6 +25,7 @@ class Home(NamedTuple):
 
     turn: int
     address: str
+    earlier: tuple[str, ...] = ()  # addresses at which it has been replaced
 
 
 def names_of(replicas: Sequence[Replica]) -> tuple[str, ...]:
@@ -79,6 +80,15 @@ def read_homes(config: Config, name: str) -> dict[str, Home]:
     return msgspec.json.decode(content, type=dict[str, Home]) if content else {}
 
 
+def retire(config: Config, name: str, reason: str) -> str:
+    """For good, or two such replicas would start together while the restored one is down."""
+    path = config.data / name / _RETIRED
+    reason += f". To go back on the restore, stop the restored replicas and delete {path}"
+    with suppress(OSError):
+        _write(path, reason)
+    return reason
+
+
 def _write(path: Path, value: object) -> None:
     body = msgspec.json.encode(value)
     durable.make_folder(path.parent)
@@ -101,6 +111,8 @@ def owners(config: Config) -> list[str]:
 
 def check_disk(config: Config, name: str) -> None:
     """All of `data` is one fleet's, or a renamed replica would pass for a new one."""
+    if reason := _read(config.data / name / _RETIRED):
+        raise InputError(msgspec.json.decode(reason))
     lists, wanted = {owner: read_list(config, owner) for owner in owners(config)}, config.names
     for owner, names in lists.items():
         if names and names != wanted:

@@ -53,6 +53,7 @@ class Highest(NamedTuple):
     pause: Pause = Pause()
     editions: tuple[int, ...] = ()
     used: int = 0
+    outlived: frozenset[int] = frozenset()
 
 
 class ShardLog:
@@ -268,6 +269,7 @@ class Store:
             pause=marks.pause,
             editions=marks.editions,
             used=marks.used,
+            outlived=marks.outlived,
         )
 
     async def incarnations(self) -> dict[int, int]:

@@ -157,6 +157,11 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
         """And has yet to join a generation, or to found one."""
         return bool(self.backups) and not self.is_named
 
+    @property
+    def outlived(self) -> frozenset[int]:
+        """The names of the generation before, if a restore has begun this one."""
+        return self.former - self.names
+
     def restored(self, checksum: int) -> "Marks":
         return replace(
             self,
