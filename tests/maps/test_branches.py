@@ -6,6 +6,7 @@ import pytest
 from hopfleet.core.findings import Ending, Signals
 from hopfleet.maps import traffic
 from hopfleet.maps.paths import routes
+from tests.support.known import known_issue
 from tests.support.maps import Sketch, ip, path_of
 
 
@@ -240,11 +241,15 @@ def test_all_branches_are_listed_after_a_silence(sketch, tmp_path):
     assert path_of(map_, 0, 1) == "1 2 * 4|7|8 5 6"
 
 
-def test_two_branches_in_a_row_make_the_flow_with_the_least_silence(sketch, tmp_path):
+@pytest.mark.parametrize(
+    "replied", [True, pytest.param(False, marks=known_issue("a tree with few flows"))]
+)
+def test_two_branches_in_a_row_make_the_flow_with_the_least_silence(sketch, tmp_path, replied):
     spine = [1, 2, 3, 4, None, None, 5, None, 8]
     measure(sketch, 0, spine, [1, 2, 20, 21, 22, 3, None, 5, None, 8])
     sketch.join(0, 1, [11, 2])
-    sketch.hop(1, 0, 3, 3)
+    if replied:
+        sketch.hop(1, 0, 3, 3)
     (route,) = routes(sketch.build(tmp_path), [1], [0])
     assert [hop.hop for hop in route.hops if hop.evidence == "silent"] == [4, 6]
     assert [hop.addresses[0] for hop in route.hops if hop.addresses] == [*map(ip, [11, 2, 3, 5, 8])]

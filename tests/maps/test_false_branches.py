@@ -50,7 +50,14 @@ def test_a_tree_whose_flows_keep_to_one_side_lacks_the_other(sketch, tmp_path, f
     assert path_of(sketch.build(tmp_path), 1, 1) == path
 
 
-@pytest.mark.parametrize(("flows", "path"), [(2, "11 2 50|51 6"), (7, "11 2 50 6")])
+@pytest.mark.parametrize(
+    ("flows", "path"),
+    [
+        (2, "11 2 50|51 6"),
+        pytest.param(6, "11 2 50 6", marks=known_issue("a tree with few flows")),
+        (7, "11 2 50 6"),
+    ],
+)
 def test_a_tree_whose_flows_keep_off_a_parallel_link_lacks_it(sketch, tmp_path, flows, path):
     measure(sketch, 0, [1, 2, 50, 7], [1, 2, 51, 7])
     measure(sketch, 1, *[[1, 2, 50, 6]] * flows)
@@ -59,13 +66,14 @@ def test_a_tree_whose_flows_keep_off_a_parallel_link_lacks_it(sketch, tmp_path, 
     assert path_of(sketch.build(tmp_path), 1, 1) == path
 
 
-def test_a_bundle_is_cut_short_also_where_the_other_side_is_not_listed(sketch, tmp_path):
+@pytest.mark.parametrize("times", [5, pytest.param(1, marks=known_issue("a tree with few flows"))])
+def test_a_bundle_is_cut_short_also_where_the_other_side_is_not_listed(sketch, tmp_path, times):
     wide, other = range(100, 112), range(200, 208)
     one_router(sketch, *wide)
     one_router(sketch, *other)
     measure(sketch, 2, *([1, 2, link, 40] for link in wide))
     sides = [[1, 2, link, 50, 6] for link in wide[:8]] + [[1, 2, link, 60, 61] for link in other]
-    measure(sketch, 0, *sides * 5)
+    measure(sketch, 0, *sides * times)
     infer(sketch, 1, [11, 2, 100, 50, 6])
     [route] = routes(sketch.build(tmp_path), [1], [1])
     assert set(route.hops[2].addresses) == set(map(ip, wide[:8]))

@@ -7,6 +7,7 @@ import pytest
 from hopfleet.core.findings import Ending
 from tests.maps.test_branches import measure, one_router
 from tests.maps.test_false_branches import graft, take_turns
+from tests.support.known import known_issue
 from tests.support.maps import Sketch, path_of
 
 
@@ -52,11 +53,12 @@ def test_a_tail_lists_no_router_that_follows_its_graft_on_the_base(sketch, tmp_p
     assert {"5", "8"} <= {*hops} and not {"6", "7"} & {*hops}
 
 
-def test_a_wide_bundle_beside_a_silent_router_lists_only_the_links_in_use(sketch, tmp_path):
+@pytest.mark.parametrize("times", [6, pytest.param(1, marks=known_issue("a tree with few flows"))])
+def test_a_wide_bundle_beside_a_silent_router_lists_only_the_links_in_use(sketch, tmp_path, times):
     wide = range(100, 108)
     one_router(sketch, *wide)
     measure(sketch, 0, *([1, 2, each, 6] for each in wide))
-    measure(sketch, 1, *[[1, 2, 100, 7], [1, 2, None, 8, 7]] * 6)
+    measure(sketch, 1, *[[1, 2, 100, 7], [1, 2, None, 8, 7]] * times)
     sketch.join(1, 1, [11, 2])
     assert path_of(sketch.build(tmp_path), 1, 1).split()[2] == "100"
 
