@@ -17,7 +17,7 @@ Other steps' flows roam too, and their replies from past the end made paths `unk
 
 Moving such a prefix to another address would list the router in its paths. It was not built: successors, watched pairs and `diff` all rely on one steady address.
 
-With branches before the router, 3 of 40 drawn rounds still had some paths that end in `unknown`.
+Behind branches of unequal length, half of the drawn rounds still had paths that end in `unknown`. The look past the target took the longer branch and met a known router, so now it goes on. And a walk by the shorter branch made the router an end of its tree, which the builder no longer trusts. None of 12 rounds has an `unknown` now, but 2 list the router as a branch of the last hop.
 
 ## Test
 `tests/planner/test_past_targets.py`.

@@ -49,7 +49,7 @@ def hold_targets(monkeypatch, network, holders):
     ],
 )
 def test_the_router_gets_its_links_and_the_estimate_holds(
-    tmp_path, monkeypatch, chain, fate, protocol, seed=0
+    tmp_path, monkeypatch, chain, fate, protocol, seed=0, may_be_a_hop=False
 ):
     drawing = Drawing().sites(chain, SITES, TARGETS, [fate])
     for site in range(SITES * ("fork" in chain)):
@@ -74,14 +74,19 @@ def test_the_router_gets_its_links_and_the_estimate_holds(
         route = detailed_route(map_, "v001", network.prefix_text(target))
         assert route.ending == "reached"
         assert all(hop.addresses for hop in route.hops)
+        shown = {parse(each) for hop in route.hops for each in hop.addresses}
+        listed = set(map(network.router_of, shown - {network.target(target)}))
+        assert may_be_a_hop or not listed & set(drawing.routers("own#"))
     ends = pq.read_table(tmp_path / "destinations.parquet")["last_hop"].to_pylist()
     assert {drawing.names[network.router_of(parse(end))][0] for end in ends} <= {"a", "b"}
 
 
-@known_issue("a router as target, behind uneven branches")
-def test_so_it_does_behind_uneven_branches(tmp_path):
-    """About half of the rounds fail."""
+@pytest.mark.parametrize(
+    "may_be_a_hop",
+    [True, pytest.param(False, marks=known_issue("a router as target, behind uneven branches"))],
+)
+def test_so_it_does_behind_uneven_branches(tmp_path, may_be_a_hop):
     for seed in range(12):
         with pytest.MonkeyPatch.context() as patch:
             case = tmp_path / str(seed), patch, "core fork# a# own#", Fate.DARK, "udp", seed
-            test_the_router_gets_its_links_and_the_estimate_holds(*case)
+            test_the_router_gets_its_links_and_the_estimate_holds(*case, may_be_a_hop)

@@ -56,7 +56,12 @@ def _beside(index: ix.Index, tree: Array, ends: Array) -> Array:
 def _past_ends(index: ix.Index, onward: Array, ends: Array) -> Array:
     """The keys (tree, address) of what follows the ends, up to the first router of another tree.
     `onward` has the links' keys (router, far end)."""
-    router, passed = index.addresses.router, np.append(index.onward.key, last_hops(index))
+    router, steps, prefixes = index.addresses.router, index.onward, index.prefixes
+    # Not every end of a tree: a walk that came by a shorter branch may have gone past its target.
+    ended = (prefixes.tree != NONE) & (prefixes.last_hop != NONE)
+    passed = np.append(
+        steps.key[steps.far != NONE], ix.pair_key(prefixes.tree, prefixes.last_hop)[ended]
+    )
     planned = distinct(ix.pair_key(ix.high(passed), router[ix.low(passed)]))
     is_on_paths = np.zeros(len(router), bool)
     is_on_paths[ix.low(planned)] = is_on_paths[router[ix.low(index.approaches.key)]] = True

@@ -36,6 +36,9 @@ async def look_past_targets(tracer: Tracer, found: Mapping[int, End], rank: int)
             return
         with suppress(Unsent):
             met = await _ask(tracer, flow, hop + 1, last_hop)
+            for _ in range(constants.STEPS_BACK):  # it may be on a longer branch than the census
+                if met and _is_known(tracer, met):
+                    met = await _ask(tracer, flow, (hop := hop + 1) + 1, last_hop)
             if met and not _is_known(tracer, met) and tracer.claim(key_of(met), hop):
                 # Other vantages may come to it by other links.
                 others = [each for each in tracer.vantages.trusted() if each != vantage]
