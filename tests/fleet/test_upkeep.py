@@ -63,13 +63,16 @@ def upgrade(site, fleet, worker):
     assert site.run("status", CONFIG).count(LATER) == 5
 
 
-def invite(site, answer="Start d and e"):
+def invite(site, later_answer=None):
     text, first = (site.directory / "fleet.toml").read_text(), free_range(2 * PORTS)
     for name, port in ("d", first), ("e", first + PORTS):
         text += f'[[replica]]\nname = "{name}"\nhost = "127.0.0.1"\nport = {port}\n'
     (site.directory / "five.toml").write_text(text)
     growing = site.start("grow", "--config=five.toml", stdout=subprocess.PIPE)
-    assert any(answer in line for line in growing.stdout)
+    if later_answer:
+        assert any(later_answer in growing.stdout.readline() for _ in range(2))
+    else:
+        assert "Start d and e" in growing.stdout.readline()
     return growing
 
 
@@ -155,7 +158,7 @@ def test_a_growth_waits_for_a_dead_replica_and_a_mended_file_and_outlasts_a_deat
     fleet.until_up()
     fleet.stop("c")
     fleet.until(lambda status: status.replicas[2].state == "down")
-    invite(site, answer="Nothing changes without c").kill()
+    invite(site, later_answer="Nothing changes without c").kill()
     head, _, tail = (root / "five.toml").read_text().rpartition("127.0.0.1")
     (root / "mistyped.toml").write_text(f"{head}127.0.0.2{tail}")
     start_newcomers(site, fleet)

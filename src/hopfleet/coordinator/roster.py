@@ -61,9 +61,10 @@ class Roster:
 
     @property
     def heard(self) -> dict[str, Greeting]:
-        """Of those that are running."""
+        """Of those that are running. A pause of this process is not their silence."""
         since = self._clock() - HEARING_S
-        return {name: greeting for name, (at, greeting) in self._heard.items() if at > since}
+        heard = self._heard.values()
+        return {each.name: each for at, each in heard if at > since or each.name in self._answers}
 
     async def run(self) -> None:
         """Keep calling the others: one that has lost its disk may not know whom to ask."""
