@@ -6,6 +6,7 @@ It answers from its egresses, and gives no Echo Reply, fragment id or Port Unrea
 In the 50 s around the drops, 585 of its 938 replies were to the reading of 17 looping prefixes, from 443 vantages. Searches drew 263.
 
 So the calendars were kept, and their sum was too much. Counting unlike replies against a merge ([e001d467](hub-merged-into-strangers.md)) does not bear on it, since nothing was merged.
-Since then, the probes of one origin's loops are [booked against one account](grafts-met-at-one-last-hop.md), whichever address answers. That has not been rerun on this network.
+Tried and taken out: one account of 20 a second for the reading of an origin's loops. `crowded` 1 took 461 s with it and 267 s without, and the cost grows with the origin.
+[Other fixes](guesses-that-split-or-raised-a-budget.md) bear on such routers, but this network has not been rerun.
 
 The warm round that followed was worse: the same router dropped 89 replies, at a peak of 116, and another of 18 interfaces dropped 5.

@@ -8,7 +8,7 @@ The tails of a block share one stream, which earns its speed from all of them. E
 But they all rested on one guess: that this prefix lies as far away as its neighbours.
 
 ## Fix
-A probe books an account of its prefix, at 20 a second, unless its vantage has lately had a Time Exceeded at that hop, or its flow one further on. So does each origin's reading of loops.
+A probe books an account of its prefix, at 20 a second, unless its vantage has lately had a Time Exceeded at that hop, or its flow one further on.
 Where a listed router is tight, repeats on one way go up to five times slower, and so do first probes toward a prefix for which it has answered.
 The emulator has such last hops now: `Quirk.REFUSES_UNUSED`.
 

@@ -17,7 +17,7 @@ Drawn hubs of 24 ingresses, with each link in a /48 of its own and a keeper that
 - Streams sampled a family under a name that changed with its head, or under each newcomer's block, and so never learned its share. A family now has one name, and is also booked for the pieces that a footprint leaves out.
 - Ingresses without Echoes, each seen by another vantage, had nothing to compare (peak 187). They share slots while they lead to one router and are unexplored.
 
-A hub that answers from 48 egresses and ignores Echoes still dropped 3 replies on one seed of four, at a peak of 87.
+A hub that answers from 48 egresses and ignores Echoes is still open: it was overrun on two seeds of four, with up to 19 drops and a peak of 112.
 
 ## What failed
 - Taking a listed router as the first host: pieces went to different listed neighbours. Now only a family's head does.
@@ -27,4 +27,15 @@ A hub that answers from 48 egresses and ignores Echoes still dropped 3 replies o
 `tests/budget/test_guesses.py`, `tests/budget/test_routers.py`.
 
 ## Cost
-See [the grafts](grafts-met-at-one-last-hop.md); it was not measured by itself.
+A router that the last map confirms started at 50 replies a second. It now starts at 15, and gets more once it has been located.
+
+These are seconds of virtual time on `small` 1, one run each, with all the pacing fixes and the planner's changes of the same days. No larger round has been timed.
+
+| round | 478ac3b1 | after |
+|---|--:|--:|
+| `plain`, cold | 155 | 176 |
+| `plain`, warm | 117 | 141 |
+| `operators`, cold | 178 | 219 |
+| `crowded`, cold | 224 | 267 |
+
+The first three still had an [account for each origin's loops](egress-router-in-sixteen-pieces.md).

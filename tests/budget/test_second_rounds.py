@@ -37,7 +37,7 @@ def drops_at_a_frail_router(tmp_path, seed=0):
         return drawing.sites("core x crawler y#", 30, targets=2, fates=[Fate.DARK])
 
     drawing = drawn().set("crawler", inventory=True, rate=1, burst=1)
-    return tally(drawing, two_rounds(tmp_path, drawn(), drawing, limit_s=60), "crawler")["drops"]
+    return tally(drawing, two_rounds(tmp_path, drawn(), drawing, limit_s=300), "crawler")["drops"]
 
 
 def test_a_frail_router_in_mid_path_that_the_last_map_has_met(tmp_path):

@@ -180,7 +180,8 @@ def test_the_agent_reads_from_odd_packets_what_the_simulator_is_told():
             for field in "outcome", "responder", "code", "quoted_hop_limit", "reply_hop_limit":
                 assert getattr(reply, field) == getattr(answer, field)
             assert quirks or reply.mpls_labels == answer.mpls_labels
-    assert met == ~(Quirk.FORWARDS_EXPIRED | Quirk.LOWERS_FIRST | Quirk.HOSTS_EXPIRE)
+    undealt = Quirk.LOWERS_FIRST | Quirk.HOSTS_EXPIRE | Quirk.REFUSES_UNUSED
+    assert met == ~(Quirk.FORWARDS_EXPIRED | undealt)
 
 
 def test_the_router_after_one_that_forwards_expired_packets_answers_twice():

@@ -161,8 +161,6 @@ class Outlook:
         if not flags & (ALIAS | LIVE | SEEKING) and self._may_overshoot(request, way):
             precautions += ((trial(flow.target[:8]), -1.0),)
             flags |= WARY * (flow.prefix in self._behind_tight)
-        if request.step == "loop":  # an origin's may all pass one router, with a face for each
-            precautions += ((trial(self.origin(flow)), -1.0),)
         # A planner asks again where it was surprised, so other probes are no sample of these.
         if stranger := self._stranger(way):
             precautions += ((stranger, -EVEN),)
