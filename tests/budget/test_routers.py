@@ -34,10 +34,11 @@ def test_pieces_that_different_vantages_see_divide_the_share(routers):
 
 def test_the_last_rounds_routers_may_have_become_one(routers):
     routers.identify({ALIAS: HUB})
-    routers.remember({HUB: 1_000}, aliases={HUB: HUB, ALIAS: HUB})
+    routers.remember({HUB: 1_000, PIECE: 1}, aliases={HUB: HUB, ALIAS: HUB})
     (hub := routers[HUB].router).queued = 1_000
     routers.review(hub)
     assert rate_of(hub) < 20 and hasattr(hub, "block")
+    assert rate_of(piece := routers[PIECE].router) < 6 and hasattr(piece, "block")
 
 
 def test_what_it_explored_gets_its_share_once_it_is_located_and_probes_wait(routers):

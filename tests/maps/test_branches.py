@@ -69,6 +69,15 @@ def test_two_routers_before_a_loopback_are_no_bundle(sketch, tmp_path):
     assert (path_of(map_, 1, 1), path_of(map_, 1, 2)) == ("11 2 30 5", "11 2 30|31 4")
 
 
+def test_a_link_that_gets_few_of_the_flows_is_no_parallel_one(sketch, tmp_path):
+    measure(sketch, 0, *[[1, 2, 30, 40], [1, 2, 30, 41]] * 20)
+    measure(sketch, 2, [1, 2, 31, 40], [1, 2, 31, 41])
+    one_budget(sketch, 30, 31)
+    one_router(sketch, 40, 41)
+    infer(sketch, 1, [11, 2, 30, 5])
+    assert path_of(sketch.build(tmp_path), 1, 1) == "11 2 30 5"
+
+
 @pytest.mark.parametrize(("flows", "path"), [(4, "11 2 30|31 5"), (7, "11 2 30 5")])
 def test_a_link_that_no_flow_takes_toward_a_router_is_no_parallel_one(
     sketch, tmp_path, flows, path
