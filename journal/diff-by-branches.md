@@ -92,3 +92,8 @@ On new seeds, 71 to 75, it was 0.39%, and at worst 0.85%. Better maps account fo
 
 No probes. On synthetic maps of 500,000 prefixes and 5.8 million replies, under a profiler on busy cores, `diff` took 7 s of CPU where it had taken 4, and 12 s with 498 causes.
 `history` now reads all replies of both maps to agree with `diff`: about 4 s there for two maps, from 2.3. Saving a warm round's repeats in its index would remove that.
+
+## A lost branch that the old map never knew
+
+Tried, and not kept: a pair is unconfirmed if an absent link leaves its ways and is back on them within two hops. On seed 600502, two failed links left
+10 and 37 changed pairs as the same, with the rule and without it.

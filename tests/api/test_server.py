@@ -239,14 +239,23 @@ def test_a_users_compressed_file_is_not_sent_for_the_maps(serve, maps, tmp_path)
 
 
 @pytest.mark.parametrize(
-    ("name", "route"),
-    [("index/prefixes.arrow", "unfinished"), ("links.parquet", "files/links.parquet")],
+    ("name", "route", "share"),
+    [
+        ("index/prefixes.arrow", "unfinished", math.inf),
+        ("links.parquet", "files/links.parquet", math.inf),
+        pytest.param(
+            "index/prefixes.arrow",
+            "unfinished",
+            1e-9,
+            marks=pytest.mark.xfail(reason="known issue: Decay between two checks"),
+        ),
+    ],
 )
 def test_a_map_that_decays_while_it_is_served_is_refused(
-    serve, maps, tmp_path, monkeypatch, name, route
+    serve, maps, tmp_path, monkeypatch, name, route, share
 ):
     monkeypatch.setattr(checksums, "stamp", lambda path: ())
-    monkeypatch.setattr(checksums, "CHECKING_SHARE", math.inf)
+    monkeypatch.setattr(checksums, "CHECKING_SHARE", share)
     url = serve(SavedMaps([copy := shutil.copytree(maps[1], tmp_path / "map")]))
     assert fetch(url, f"/v1/maps/2/{route}").status == 200
     with (copy / name).open("r+b") as file:

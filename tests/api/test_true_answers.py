@@ -99,7 +99,7 @@ def check_paths(served):
             if not listed <= ROUTERS[pair] or (is_heard and not has_ases):
                 wrong.append(pair)
     shutil.rmtree("paths")
-    assert len(wrong) < SLACK, (version, wrong)
+    assert len(wrong) <= 0.01 * len(PAIRS), (version, wrong)
 
 
 def check_drains(served):
@@ -108,16 +108,18 @@ def check_drains(served):
         (NETWORK.vantage_name(v), NETWORK.prefix_text(p))
         for v, p in zip(*truth.pairs[:2], strict=True)
     ]
-    for listed in JOB.inventory:
-        router = NETWORK.router_of(listed.addresses[0])
-        answer = served.ask("drain", listed.name, "--out=stranded.csv")
-        assert served.ask("crossing", listed.name).items() <= answer.items()
+    busiest = Client(served.url).overview(10, served.manifest.version).routers.nodes
+    routers = {each.name: NETWORK.router_of(each.addresses[0]) for each in JOB.inventory}
+    routers |= {node.name: router_of(node.name) for node in busiest if node.name not in routers}
+    for name, router in routers.items():
+        answer = served.ask("drain", name, "--out=stranded.csv")
+        assert served.ask("crossing", name).items() <= answer.items()
         if answer["doubts"]["unmet"]:
             assert not answer["pairs"]
             continue
         untold = answer["doubts"]["pairs_unknown"] + answer["doubts"]["pairs_by_alias"]
         crossing = sum(router in each for each in ROUTERS.values())
-        assert answer["pairs"] - SLACK < crossing < answer["pairs"] + untold + SLACK, listed.name
+        assert answer["pairs"] - SLACK < crossing < answer["pairs"] + untold + SLACK, name
         with Path("stranded.csv").open() as file:
             stranded = set(map(tuple, csv.reader(file)))
         is_cut_off = truth.stranded({router}, lambda step, cut=router: step.router == cut)
@@ -126,8 +128,8 @@ def check_drains(served):
             for pair, is_so in zip(drawn, is_cut_off, strict=True)
             if is_so and pair not in stranded
         ]
-        assert len(missed) < untold + SLACK, listed.name
-        around = served.ask("router", listed.name)
+        assert len(missed) < untold + SLACK, name
+        around = served.ask("router", name)
         assert {router_of(each["address"]) for each in around["interfaces"]} == {router}
 
 

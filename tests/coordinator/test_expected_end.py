@@ -88,3 +88,8 @@ def test_progress_that_stands_still_says_why():
     assert (status.progress, status.remark) == (0.9, "on its last checks")
     (tallies := Tallies()).note(3, [shard(0.8)])
     assert status_from([shard(0.5)], 1200.0, tallies=tallies).remark == "redoing some work"
+
+
+@pytest.mark.xfail(reason="known issue: A first round has no expected end")
+def test_a_first_round_that_is_well_under_way_has_an_expected_end():
+    assert status_at(0.7, 2000.0).expected_end

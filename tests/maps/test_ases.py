@@ -204,3 +204,10 @@ def test_a_transit_that_is_crossed_in_one_hop_is_no_exchange(tmp_path):
     paths = "a1 a2 b1 c1 c2", "a1 a2 b1 d1 d2", "a1 a2 b2 f1 f2"
     _, routes = announced(tmp_path, {"a": 1, "b": 2, "c": 11, "d": 12, "f": 13}, *paths)
     assert [route.as_path for route in routes] == [[1, 2, n] for n in (11, 12, 13)]
+
+
+@pytest.mark.xfail(reason="known issue: ASes and delays are inferred")
+def test_an_as_whose_only_hop_answers_from_a_lent_address_is_on_the_path(tmp_path):
+    paths = "a1 a2 a9 c1 c2", "a1 a2 a9 b1 b2 d1 d2"
+    _, routes = announced(tmp_path, {"a": 1, "b": 2, "c": 11, "d": 12}, *paths)
+    assert routes[0].as_path == [1, 2, 11]

@@ -112,7 +112,7 @@ def test_the_same_flow_has_become_slower(tmp_path, flow, expected):
     assert ("round trip 130.0 ms, now 255.0 ms" in text) == bool(expected)
 
 
-def test_one_slow_reply_is_no_change(tmp_path):
+def test_one_slow_reply_confirms_no_change(tmp_path):
     old, new = traced([1, 2, 9]), traced([1, 2, 9], flow=1)
     new.hop(0, 0, 3, 9, rtt_ms=80)
     assert changes(built(tmp_path, old, new), (0, 0)) == [["unconfirmed"]]
@@ -276,3 +276,12 @@ def test_an_outage_shows_though_the_old_tracer_is_away(tmp_path):
     old.add("crossings", 0, 1, 2, 2)
     new.route(1, 0, [3, 2, 9], Ending.UNREACHABLE)
     assert diff(*built(tmp_path, old, new)).ending_count == 1
+
+
+@pytest.mark.xfail(reason="known issue: A lost branch that the old map never knew")
+def test_a_pair_that_lost_a_branch_which_only_its_neighbour_showed_is_not_the_same(tmp_path):
+    old, new = (traced([1, 2, 3, 8, 9], [1, 2, 3, 8, 19]) for _ in range(2))
+    old.probe(0, 0, [1, 2, 4, 5, 7, 9], flow=1)  # both prefixes had this branch
+    old.link([2, 4, 5, 7, 9])
+    new.probe(0, 0, [1, 2, 3, 8, 9], flow=1)
+    assert all(changes(built(tmp_path, old, new), (0, 0), (0, 1)))

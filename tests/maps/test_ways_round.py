@@ -1,17 +1,19 @@
 """A drain counts the branches that a list of hops hides, and no way round that is not known."""
 
 from collections import Counter
+from dataclasses import replace
 
 import pytest
 
 from bench.drains import Truth, drains, tally
 from hopfleet.core.addresses import text
 from hopfleet.lab.emulator.drawing import Drawing
-from hopfleet.lab.emulator.tables import Hashed
+from hopfleet.lab.emulator.tables import Hashed, Source
 from hopfleet.lab.simulator import simulate
 from hopfleet.maps import render, traffic
 from hopfleet.maps.drains import usage
 from hopfleet.maps.explain import detailed_route
+from hopfleet.maps.index import Identities
 from hopfleet.maps.reader import Map
 from tests.support.lab import tiny
 from tests.support.maps import Sketch, ip
@@ -108,9 +110,10 @@ def test_an_unconfirmed_alias_is_no_way_round_its_router(tmp_path):
 
 def test_a_router_that_no_trace_met_is_not_called_idle(tmp_path):
     sketch = Sketch(1, vantages=1, inventory={"mute": [50]})
-    sketch.route(0, 0, [1, None, 3])
+    sketch.route(0, 0, [1, None, 3, 4])
     lines = list(render.traffic(traffic.through_router(sketch.build(tmp_path), "mute")))
-    assert lines[0] == "mute: no trace met it, so the map cannot tell what crosses it"
+    assert lines[:-1] == ["mute: no trace met it, so the map cannot tell what crosses it"]
+    assert lines[-1].startswith("from map 1")
 
 
 def test_it_is_not_dropped_from_a_drain_of_several(tmp_path):
@@ -156,3 +159,20 @@ def test_a_balancer_that_answers_from_its_ways_out_is_no_way_round_itself(tmp_pa
     answer = traffic.through_router(map_ := sketch.build(tmp_path), other)
     assert (answer.sole.pairs, answer.doubts.aliases) == (1, [out])
     assert traffic.through_router(map_, mate).way_round.seen.pairs == 1
+
+
+@pytest.mark.xfail(reason="known issue: An unknown alias can pass for a way round")
+def test_parallel_ways_out_into_a_loopback_are_no_way_round(tmp_path):
+    for seed in range(2):
+        drawing = Drawing(seed=seed).sites("core K L edge#", targets=6).widen("K L", 2)
+        drawing.sites("core M L edge#", targets=6)
+        network = (
+            drawing.set("K", source=Source.TO_DESTINATION)
+            .set("L", source=Source.LOOPBACK)
+            .set("M", inventory=True)
+            .network()
+        )
+        map_ = Map(simulate(network, network.job(), tmp_path / str(seed)).map_dir)
+        map_.index = replace(map_.index, identities=Identities())  # as if the budget had missed it
+        found = sum((tally(*each[1:]) for each in drains(network, map_, Truth(network))), Counter())
+        assert not found["falsely seen"] + found["falsely inferred"]
