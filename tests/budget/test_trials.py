@@ -1,10 +1,13 @@
 """Probes that rest on one guess may all go astray to one router."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
 from hopfleet.aliases.hosts import Standing
 from hopfleet.core.bookings import shadow
+from hopfleet.core.job import Budget, Router
 from hopfleet.core.probes import Method, Outcome, Result
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.planner.probing import Flow
@@ -123,3 +126,10 @@ def test_the_guesses_of_many_short_searches_may_all_come_true_at_one_router(chan
     slots = np.sort(list(fleet.slots.values()))
     assert len(slots) == 600
     assert (np.searchsorted(slots, slots + 1) - np.arange(600)).max() <= 58
+
+
+def test_repeats_on_one_way_would_fit_a_tight_router_that_a_route_change_takes_them_to():
+    fleet, tight = Fleet(), Router("tight", (ROUTERS[-1],), Budget(10, 5))
+    fleet.calendar.revise(replace(JOB, inventory=(tight,)))
+    slots = fleet.ask([fleet.request(0, 0, [(ROUTERS[0], 0.98)]) for _ in range(30)], 10)
+    assert len(slots) == 30 and most_excess(slots, 10) < 3

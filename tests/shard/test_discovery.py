@@ -61,3 +61,10 @@ def test_a_silence_speaks_only_for_its_own_way_and_only_for_a_while():
         later = Request()
         later.flow, later.hop_limit, later.flags, later.footprint = flow, 21, 0, ()
         assert discovery.holds(later) == bool(now)
+
+
+def test_a_late_refusal_costs_a_second_slot_before_any_bunch_has_shown():
+    discovery, flow = Discovery(OUTLOOK), Flow(0, Method.UDP, TARGET, 0)
+    for rtt_ms, slots in (80, 0), (3_080, 1):
+        refusal = Result(0, Method.UDP, TARGET, 0, 20, Outcome.UNREACHABLE, rtt_ms=rtt_ms)
+        assert discovery.take_failure(flow, refusal, prompt_s=1.0) == slots

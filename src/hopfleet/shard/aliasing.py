@@ -19,6 +19,7 @@ from hopfleet.shard.reports import Advice
 SPREAD_S = 1.0  # the interfaces of a bundle of links come to light together, and share a budget
 ANSWERING = 0.2  # of the routers send a Port Unreachable
 LISTED_LOCATED = 4  # addresses of a listed router, by which those that it lacks are recognised
+POLL_S = 1.0  # for a landmark that is away
 MOST_ECHOES = 4096  # from landmarks, at once
 # Those go before all other Echoes. Counters are read last, since no trace waits for them.
 LANDMARK_RANK, COUNTER_RANK = -32, 1 << 30
@@ -27,7 +28,9 @@ LANDMARK_RANK, COUNTER_RANK = -32, 1 << 30
 class Aliasing:
     def __init__(self, prober: Dispatcher, job: Job, random: Random, saved: Iterable[Row]) -> None:
         self.stopped = False
-        self._prober, self._vantages, self._random = prober, len(job.vantages), random
+        self._prober, self._random = prober, random
+        self._landmarks = [n * len(job.vantages) // LANDMARKS for n in range(LANDMARKS)]
+        self._has_replaced = False
         self._listed = {
             a: router.addresses[0] for router in job.inventory for a in router.addresses
         }
@@ -96,7 +99,7 @@ class Aliasing:
         """A hub's ingresses are each seen by other vantages. Echoes give them some in common."""
         while self._unlocated and not self.stopped:
             address, landmark = self._unlocated.popleft()
-            vantage = landmark * self._vantages // LANDMARKS
+            vantage = await self._vantage_of(landmark)
             if not self._prober.lessor.is_alive(vantage):
                 continue
             echo = await self._probe(Method.ICMP, address, vantage, MAX_HOP_LIMIT, LANDMARK_RANK)
@@ -104,6 +107,18 @@ class Aliasing:
                 back = echo.rtt_ms / 2000, echo.reply_hop_limit, 0
                 self._prober.booker.answers.append((ECHOED, address, landmark, False, *back))
         self._locating -= 1
+
+    async def _vantage_of(self, landmark: int) -> int:
+        """Without its Echoes, every address would start slowly. But only one landmark is ever
+        replaced, so that most still see earlier and later addresses alike."""
+        prober = self._prober
+        while prober.attendance.is_awaited(self._landmarks[landmark], self.now):
+            await prober.sleep(POLL_S)
+        if not (self._has_replaced or prober.lessor.is_alive(self._landmarks[landmark])):
+            spares = [each for each in prober.lessor.alive if each not in self._landmarks]
+            if spares:
+                self._landmarks[landmark], self._has_replaced = spares[0], True
+        return self._landmarks[landmark]
 
     def _load_s(self, address: Address) -> float:
         gauges = self._prober.gauges
