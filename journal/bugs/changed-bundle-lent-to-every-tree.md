@@ -19,6 +19,8 @@ Built again from the same results, that round has 46 mixed paths and no brief on
 The rest came from trees' and members' own answers. So once a shard has met any change, a tree's check also asks every router that has not answered since the tree's last answer.
 A move within a bundle counts if any of its links is newer than the old one. And probes that only test a vantage, long before or after their prefix is traced, bear on no path.
 
+Some remain. Seed 12 has 263, nearly all in one class whose own answers span a change that came after its two retraces. That is a known issue.
+
 ## Test
 
 `test_nor_any_link_of_a_bundle_whose_flows_were_dealt_anew`, in `tests/maps/test_displacements.py`.

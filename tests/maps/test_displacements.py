@@ -4,6 +4,7 @@ import pytest
 
 from hopfleet.core.findings import RECHECK, Purpose
 from tests.maps.test_branches import infer, measure, one_router
+from tests.support.known import known_issue
 from tests.support.maps import Sketch, path_of
 
 
@@ -55,3 +56,16 @@ def test_nor_a_link_that_no_prefix_has_met_beside_another(tmp_path):
         sketch.join(tree, 1, [11, 2])
     map_ = sketch.build(tmp_path)
     assert [path_of(map_, 1, tree) for tree in (0, 1)] == ["11 2 30 50 6", "11 2 31 50 6"]
+
+
+@known_issue("routes that never rest")
+def test_a_tree_that_is_not_traced_again_lists_no_links_of_two_states(tmp_path):
+    sketch = Sketch()
+    one_router(sketch, 30, 31, 32)
+    measure(sketch, 0, [1, 2, 32, 50, 6])
+    for link, time in (30, 1.7e9), (31, 1.7e9 + 200):
+        sketch.probe(0, 0, [1, 2, link, 50, 6], flow=link, time=time)
+        sketch.link([2, link, 50])
+        sketch.add("displaced", link)
+    links = path_of(sketch.build(tmp_path), 0, 0).split()[2].strip("!")
+    assert not {"30", "31"} <= set(links.split("|"))
