@@ -273,6 +273,14 @@ def test_a_silence_says_whether_the_pair_met_it(sketch, tmp_path):
     assert msgspec.to_builtins([own, like]) == [silent | {"met": True}, silent | {"placed": True}]
 
 
+def test_the_steps_of_its_tree_place_no_silence_for_a_member(sketch, tmp_path):
+    measure(sketch, 0, [1, 2, 3, None, 5, 6])
+    sketch.add("members", 1, 0)
+    sketch.hop(0, 1, 2, 2)
+    [route] = routes(sketch.build(tmp_path), [0], [1])
+    assert (route.hops[3].evidence, route.hops[3].placed) == ("silent", False)
+
+
 def test_a_balancer_leaves_out_the_links_that_it_has_no_room_for(sketch, tmp_path):
     wide, other = range(100, 112), range(200, 208)
     one_router(sketch, *wide)

@@ -206,7 +206,7 @@ static Silences judge_silences(const Listing *path, const Results results[3]) {
     if (dead && (path->p->tree == path->p->own || unheard(path) & unreached))
         against |= dead & unreached;
     sure &= ~(dead & unreached);
-    Columns placed = silent & sure & own->placed; /* the rest are only as right as its tree */
+    Columns placed = silent & sure & first & own->shown; /* the rest are as right as its tree */
     Columns later = in_later_turns(path, results, path->p->tree);
     sure |= (tree->placed | (tree->missed & inner)) & ~(against | later);
     against |= astray(path, tree->heard) | answered | (dead & unreached);

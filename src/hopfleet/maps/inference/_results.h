@@ -15,6 +15,7 @@ typedef struct {
     List heard;     /* the sightings that fix a distance, the furthest first */
     List vague;     /* the other sightings */
     Columns placed; /* some flow surely meets a silent router there */
+    Columns shown;  /* those of them that take no step of the tree to tell */
     Columns missed; /* a probe drew nothing there, though its flow may have ended before */
 } Results;
 
@@ -59,17 +60,22 @@ static Rows steps_from(const Pair *p, Id node, bool or_base) {
     return count_of(own) || !or_base ? own : rows_at(&p->ix->steps_key, KEY(p->base, node));
 }
 
-/* The silent hops that every link into these addresses crosses, and those that measured steps lead
-   into from them. */
-static Columns silences_around(const Pair *p, List heard, bool or_base) {
-    const Index *ix = p->ix;
+/* The silent hops that every link into these addresses crosses. */
+static Columns silences_before(const Index *ix, List heard) {
     Columns silent = 0;
-    List met = {0};
     EACH(sighting, heard) {
         int column = HIGH(sighting), gap = at(&ix->entrances_least_gap, LOW(sighting));
         silent |= span(Py_MAX(column - gap, 0), column);
-        enter(&met, KEY(column, node_of(ix, LOW(sighting))));
     }
+    return silent;
+}
+
+/* Those, and the ones that measured steps lead into from the addresses. */
+static Columns silences_around(const Pair *p, List heard, bool or_base) {
+    const Index *ix = p->ix;
+    Columns silent = silences_before(ix, heard);
+    List met = {0};
+    EACH(sighting, heard) enter(&met, KEY(HIGH(sighting), node_of(ix, LOW(sighting))));
     EACH(router, met)
         ROWS(step, steps_from(p, LOW(router), or_base)) {
             if (!at(&ix->steps_measured, step)) continue;
@@ -105,7 +111,9 @@ static void place_silences(const Pair *p, const Graph *graph, Results results[3]
             results[n].missed |= just(hop_of(key) - 1);
             if (find(&ix->dead_ends_key, key) == NONE) results[n].placed |= just(hop_of(key) - 1);
         }
+        results[n].shown = results[n].placed;
         if (!ix->entrances_least_gap.length || toward[n] == NONE) continue;
+        results[n].shown |= silences_before(ix, results[n].heard);
         EACH(sighting, results[n].heard)
             if (n != BASE || holds(graph->nodes, node_of(ix, LOW(sighting))))
                 push(&shared, sighting);
