@@ -166,6 +166,14 @@ def test_a_new_link_is_no_failure_of_those_that_it_relieves(tmp_path):
     assert scene.told(scene.watch().run(90)) == ["link_up A B"]
 
 
+def test_a_link_that_a_new_one_has_emptied_is_named_once_until_flows_cross_it(tmp_path):
+    scene = Scene(with_spare().set("X B", echoes=True), tmp_path, down="A B")
+    (watch := scene.watch()).run(150)
+    watch.change(scene.fail("A B"))
+    watch.run(60)
+    assert scene.told(watch.events) == ["link_down X B", "link_up X B"]
+
+
 @pytest.mark.parametrize("ends", ["gw0 up0", "up0 core"])
 def test_a_vantages_own_outage_is_no_event(spare, ends):
     watch = spare.watch()

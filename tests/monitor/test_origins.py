@@ -123,4 +123,4 @@ def test_a_new_map_does_not_reach_for_a_vantage_that_is_cut_off(tmp_path):
     assert not watch.run(70) + next_round(watch, tmp_path)
     watch.readings.clear()
     watch.run(200)
-    assert not any(each.reached for each in watch.readings)
+    assert {each.reached for each in watch.readings} == {False}

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Iterable
 
+import networkx as nx
 import numpy as np
 
 from hopfleet.core.addresses import Address, parse, text
@@ -115,13 +116,7 @@ class Failure:
             return False
         if loss.working_siblings - {self._baseline.id(self._far)}:
             return False
-        beyond = [loss.far, *self._wires.after(loss.far)]
-        return any(
-            max(course.passes(loss.near), default=0) < hop or loss.far in course.ids.values()
-            for course in loss.courses
-            for hop in self.crossings(course)
-            if all(at >= hop for each in beyond for at in course.passes(each))
-        )
+        return any(_lies_beside(loss, it, hop) for it in loss.courses for hop in self.crossings(it))
 
     def _is_sibling(self, loss: Loss) -> bool:
         return self._ends_of(loss.wire) in self.ends and bool(loss.working_siblings)
@@ -144,3 +139,16 @@ class Failure:
     def _ends_of(self, wire: int) -> tuple[int, int]:
         wires, identity = self._wires, self._baseline.identity.item
         return identity(wires.near.item(wire)), identity(wires.far.item(wire))
+
+
+def _lies_beside(loss: Loss, course: Course, hop: int) -> bool:
+    """Whether a flow is off the wire's stretch of its path all the way to that hop, or from it."""
+    wires, router = loss.wires, loss.wires.baseline.router.item
+    graph = nx.DiGraph([(router(loss.near), router(loss.far))])
+    graph.add_edges_from(
+        (wires.upstream.item(it), router(wires.far[it])) for it in wires.on(course.listed)
+    )
+    before, after = nx.ancestors(graph, router(loss.near)), nx.descendants(graph, router(loss.far))
+    before, after = {router(loss.near), *before - after}, {router(loss.far), *after - before}
+    passed = ((h, router(id)) for h, id in course.ids.items() if id != NONE)
+    return not any(each in (after if h < hop else before) for h, each in passed)

@@ -126,6 +126,10 @@ class Failures:
         if near is None or not wires.joins(baseline.id(near), loss.far):
             near = baseline.address(loss.near)
         flow_hops = dict.fromkeys([course.flow_hop, *wires.flow_hops(loss.wire)])
+        # One origin's outage must not hide its return.
+        flow_hops |= dict.fromkeys(
+            {baseline.origin.item(it.prefix): it for it in loss.pairs}.values()
+        )
         # Another failure may change the near router's address, so it is asked only if need be.
         needs_near = wires.is_shared[loss.wire] or bool(loss.sightings)
         flows = self._answers(loss.wire, [*{it[:3]: it for it in flow_hops}.values()], needs_near)
@@ -197,4 +201,6 @@ class Failures:
         """Whether it goes as it did while the map was made without that link."""
         if course.falls_short or self.unexplained(course) or failure.crossings(course):
             return False
-        return failure.touches(course.hops.values()) or not self.across(course.listed, course.time)
+        gets_by = course.arrives or course.top >= course.flow_hop.hop
+        is_alone = not self.across(course.listed, course.time)
+        return failure.touches(course.hops.values()) or (gets_by and is_alone)

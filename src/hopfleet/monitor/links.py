@@ -14,6 +14,7 @@ from hopfleet.monitor import locating
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import FlowHop
 from hopfleet.monitor.blame import Blame
+from hopfleet.monitor.courses import Course
 from hopfleet.monitor.crossings import Crossings
 from hopfleet.monitor.effects import Failure
 from hopfleet.monitor.failures import Failures
@@ -61,7 +62,6 @@ class Links:
         self._turnstile = Turnstile(gate.prober.tasks, MOST_CHECKS)
         self._checks: dict[int, Task[None]] = {}
         self._lapsed: dict[int, set[FlowHop]] = {}  # witnesses that left while it still worked
-        self._shifted: set[int] = set()  # wires whose flows left only the hop at which they cross
         self._lost: dict[int, Loss] = {}
         self.sentinels = it = Sentinels(gate, "sentinel", 2 * len(wires), self._alarm)
         it.expected[:], it.by_router[len(wires) :] = np.append(wires.far, wires.near), True
@@ -145,7 +145,7 @@ class Links:
         if await crossings.among(wire, asker.present([own])):
             self.sentinels.normal_at[self._rows(wire)] = began
             return None
-        standing = asker.present(map(asker.unblocked, [own, *self._standing(wire)]))
+        standing = asker.present([own, *self._standing(wire)]) or self._stand_ins(wire)
         standing = [*filterfalse(self._is_cut_off, standing)] or standing
         others = [
             each for each in asker.present([*standing, *wires.flow_hops(wire)]) if each != own
@@ -164,15 +164,13 @@ class Links:
             if own not in found and own in standing:
                 lapsed = {*self._lapsed.get(wire, ()), own, *tried}.difference(found)
                 self._lapsed[wire] = lapsed.intersection(wires.flow_hops(wire))
-                is_shifted = any(it[:3] == each[:3] for it in lapsed for each in found)
-                (self._shifted.add if is_shifted else self._shifted.discard)(wire)
                 self._suspect(own, far)
             return None
         # One origin's outage says nothing of a wire that other flows would get to.
         near = wires.near.item(wire)
         courses = [it for it in courses if it.meets(near) or not it.falls_short] or courses
         heard = await asker.without_outages(courses)
-        if not heard or all(map(locating.is_merely_mute, heard)):
+        if not heard or all(locating.is_merely_mute(each, wire) for each in heard):
             return None
         deaf = {each.flow_hop.vantage for each in courses if each not in heard}
         flow_hops = [each for each in standing if each.vantage not in deaf] or [heard[0].flow_hop]
@@ -180,10 +178,22 @@ class Links:
         pairs = [each for each in pairs if origin(each.prefix) not in self._strayed] or flow_hops[
             :1
         ]
-        former = wires.flow_hops(wire) + self._listing(wire) if wire in self._shifted else []
-        origins = {it for each in former if (it := origin(each.prefix)) not in self._strayed}
-        origins.update(origin(each.prefix) for each in pairs)
+        origins = {origin(each.prefix) for each in pairs}
+        for course in await self._of_other_origins(wire, origins) if len(origins) == 1 else []:
+            if found := course.crossings(wire):
+                self._move(wire, found[0], began)
+                return None
+            if course.passes(near):
+                origins.add(origin(course.flow_hop.prefix))
         return Loss(wires, wire, self._normal_at(wire), seen_at, flow_hops, heard, pairs, origins)
+
+    async def _of_other_origins(self, wire: int, known: set[int]) -> list[Course]:
+        """Their flows may have left only the hop that it was at."""
+        wires, origin = self._wires, self._wires.baseline.origin.item
+        flow_hops = self._asker.present(wires.flow_hops(wire) + self._listing(wire))
+        others = {origin(it.prefix): it for it in filterfalse(self._is_cut_off, flow_hops)}
+        asked = [others[it] for it in others if it not in known and it not in self._strayed]
+        return await self._asker.traces(asked[:TRACED])
 
     def _listing(self, wire: int) -> list[FlowHop]:
         """Some pairs that the map takes to cross it."""
@@ -191,6 +201,13 @@ class Links:
         flow_hops = self._impact.pairs_across(wires.far.item(wire), self._asker.senders, NEW_FLOWS)
         listing = (each for each in flow_hops if wire in wires.on(wires.baseline.listed(each)))
         return [self._asker.unblocked(wires.baseline.flows.other(each)) for each in listing]
+
+    def _stand_ins(self, wire: int) -> list[FlowHop]:
+        """For witnesses that are blocked or away: flows whose paths have no branch beside it."""
+        baseline = self._wires.baseline
+        far, flow_hops = baseline.address(self._wires.far.item(wire)), self._listing(wire)
+        present = self._asker.present(flow_hops)
+        return [each for each in present if far in baseline.sure(baseline.listed(each)).values()]
 
     def _standing(self, wire: int) -> list[FlowHop]:
         return [

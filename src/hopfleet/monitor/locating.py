@@ -130,9 +130,14 @@ class Loss:
         return is_between or self.far == other.far or (are_veiled and has_same_start)
 
 
-def is_merely_mute(course: Course) -> bool:
-    """Whether nothing but the silence of its flow hop's router speaks for a change."""
-    hop = course.flow_hop.hop
+def is_merely_mute(course: Course, wire: int) -> bool:
+    """Whether nothing but the silence of the wire's far end speaks for a change there."""
+    hop, wires = course.flow_hop.hop, course.wires
+    for start in course.passes(wires.near.item(wire)):  # another change may have shifted it
+        at = start + 1 + wires.gap.item(wire)
+        is_same = course.ids.get(at + 1) in wires.after(wires.far.item(wire))
+        if at != course.listed.get(wires.far.item(wire)) and at not in course.hops and is_same:
+            return True
     is_alike = not course.differing and {hop - 1, hop + 1}.isdisjoint(course.strange)
     return is_alike and (hop not in course.hops or hop in course.before) and not course.falls_short
 

@@ -55,7 +55,12 @@ class Reach:
         # By a new way, its last router answers from a new address.
         is_on_path = any(course.top in course.meets(each) for each in course.listed)
         stop = course.ids.get(course.top)
-        is_short = stop is None or is_on_path or (stop != NONE and bool(course.wires.after(stop)))
+        is_short = (
+            stop is None
+            or is_on_path
+            or not course.listed
+            or (stop != NONE and bool(course.wires.after(stop)))
+        )
         return is_short and not is_as_far
 
     def was_whole(self, course: Course) -> bool:
@@ -140,7 +145,7 @@ class Reach:
         whole = [
             each
             for each in courses + again
-            if not self.is_lost(each)
+            if not self.is_lost(each) and (each.listed or each.arrives or self.witnesses)
             if each.arrives
             or each.flow_hop in self.witnesses
             or self._baseline.end[each.flow_hop.prefix] != End.REACHED

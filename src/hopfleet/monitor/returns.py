@@ -16,6 +16,7 @@ FIRST_LOOK_S, LAST_LOOK_S, LOOK_PART = 3.0, 15.0, 0.02
 TRACE_S = 40.0  # between those that trace a whole flow
 NEW_FLOW_S = 1.0  # between new flows, which find it if a balancer has dealt the old ones out anew
 EAGER_S = 86_400.0  # after which each look has just one of those
+ORIGINS = 3  # toward which a relapse is traced
 
 # Those that one flow gets while the link is up; the far end's first.
 Answers: TypeAlias = dict[FlowHop, Address]
@@ -65,9 +66,11 @@ class Vigil:
                 up_at = began
                 continue
             seen_at, flows = prober.now, self._present()
-            if await self._find(flows) or await self._find(await self._traced(self.flows[:1])):
+            origin = self._baseline.origin.item  # any one of them may be cut off
+            some = [*{origin(_far(each).prefix): each for each in flows or self.flows}.values()]
+            if await self._find(flows) or await self._find(await self._traced(some[:ORIGINS])):
                 continue
-            courses = await asker.traces(map(_far, flows[:2]))
+            courses = await asker.traces(asker.present(map(_far, some[:ORIGINS])))
             heard = await asker.without_outages(courses, are_lost=True)
             # A silence in the far end's place may be its rate limit.
             shown = [it for it in heard if it.flow_hop.hop in it.hops or it.top < it.flow_hop.hop]
