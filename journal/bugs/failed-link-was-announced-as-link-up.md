@@ -11,6 +11,7 @@ A lost wire whose flows took a shorter way over an unmapped link was taken for r
 ## Fix
 That reading is gone: such a link is `link_down`. Probes to the far addresses of the idle links choose among them, and now also do so if their routers ignore those.
 A link whose far address answers by way of its near router, and that has no parallel one, is not named.
+At first that left the second link of a branch toward one origin without any event, since only the first counted as bypassed.
 
 The failure of the last link before the ways rejoin gives the very packets that a new, better link gives. That its far address still answers would favour the second on many real
 routers, but not on all, nor for a loopback. A missed failure is worse than an alarm for a link that is idle, so both are `link_down`.

@@ -124,3 +124,12 @@ def test_a_link_that_answers_is_not_down_when_all_its_origins_have_moved(tmp_pat
     for ends in "b e0", "b e1":
         watch.change(scene.fail(ends))
     assert scene.told(watch.run(200)) == ["rerouted P Q"] * 2
+
+
+@pytest.mark.parametrize("ends", ["X a0", "a0 last0"])
+@pytest.mark.parametrize("echoes", [False, True])
+def test_either_link_of_a_branch_toward_one_origin_is_named(ends, echoes, tmp_path):
+    drawing = Drawing(2).sites("core X a#|b# last#", 3, 4).set("a# b# last#", echoes=echoes)
+    watch = (scene := Scene(drawing, tmp_path)).watch()
+    for kind in "down", "up":
+        expect(scene, watch, kind, ends)

@@ -44,6 +44,7 @@ class Blame:
             if len(contenders := locating.contenders(rivals)) > 1:
                 await self._prober.tasks.gather(map(self._try_directly, contenders))
             cause = locating.likeliest(contenders)
+            cause.ends_a_bypass |= any(it.is_passable and it.is_bypassed for it in contenders)
             cause.verdict = cause.verdict or self._prober.tasks.spawn(self._judge(cause))
             # Two links of one path may fail together.
             if await cause.verdict and (cause is loss or not failures.absorb(cause)):
@@ -94,8 +95,9 @@ class Blame:
             )
         if not loss.is_cut:
             await self._prober.until(loss.first_seen + NARROW_S * (not is_transit))
-            if loss.may_be_crossed or loss.is_bypassed or not is_transit:
-                return loss.is_bypassed and not loss.may_be_crossed
+            is_bypassed = loss.is_bypassed or loss.ends_a_bypass
+            if loss.may_be_crossed or is_bypassed or not is_transit:
+                return is_bypassed and not loss.may_be_crossed
             await self._try_directly(loss)  # all its origins may have moved
             return not loss.answers_across
         if not loss.is_the_end:

@@ -33,6 +33,7 @@ class Loss:
     origins: set[int]  # toward which it was still in use
     is_passable: bool = False  # probes to its far address still come by its near router
     answers_across: bool = False  # and are answered
+    ends_a_bypass: bool = False  # a wire that works, and fell idle with it, `is_bypassed`
     trial: Task[None] | None = None  # that finds that out
     verdict: Task[bool] | None = None  # whether it is borne out; a failure is announced then
     explained: Task[bool] | None = None  # by any failure
