@@ -69,8 +69,9 @@ def judge(
     # A link that only outdated flows met was true at its time, unless it closed a passing loop.
     in_loops = found["passages"].filter(prefixes.loops(to_numpy(found["passages"]["prefix"])))
     is_gone = proven & (seen.vantages == 0) & ~np.isin(seen.key, _keys(in_loops, book))
-    if len(found["outdated"]) or len(found["retraced"]):
-        proven &= ~test(links.leads_back, is_gone)
+    if not len(found["outdated"]) + len(found["retraced"]):  # else some flows leave no passage
+        is_gone &= np.isin(seen.key, _keys(found["passages"], book))
+    proven &= ~test(links.leads_back, is_gone)
 
     # Where a router is known to answer in a gap, it may be the one that went unheard.
     least_gap = np.full(len(book), gap.max(initial=0))
