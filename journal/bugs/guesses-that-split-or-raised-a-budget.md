@@ -19,6 +19,8 @@ Drawn hubs of 24 ingresses, with each link in a /48 of its own and a keeper that
 
 A hub that answers from 48 egresses and ignores Echoes is still open: it was overrun on two seeds of four, with up to 19 drops and a peak of 112.
 
+So is a half-listed router of 40 a second. On real processes it dropped 6 replies in one run of two, against over 1,000 before. The cause is not confirmed; its unlisted addresses do have slots of their own until they are placed.
+
 ## What failed
 - Taking a listed router as the first host: pieces went to different listed neighbours. Now only a family's head does.
 - Booking the router that last answered a blind probe at the same vantage and hop: 4 of 8 rounds still overran.

@@ -12,6 +12,11 @@ The burst is the least of the default, the router before the probe, and any list
 
 A dark address that starts to need discovery within those 5 s can still draw a bunch. Without them, each silent probe would hold one of three places for 3.3 s, and traces from many vantages to a dark address could not end in time.
 
+A later independent test filtered 3 of 24 vantages at the last hop itself. Their silences freed the others, and it dropped 32 of 42 replies.
+In live traces a silence now frees only its own vantage, until nine agree. Rounds still have that fault.
+
+Letting a trace's next hop go ahead of looks past a silence did not help: of 96 traces to a dead address, 7 timed out, against 2. It was taken out.
+
 ## Test
 `tests/budget/test_hosts_going_down.py`, `tests/shard/test_discovery.py`.
 

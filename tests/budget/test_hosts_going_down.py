@@ -48,3 +48,9 @@ def test_a_host_that_has_answered(trace_from_all, gone_at):
 
 def test_one_vantages_uplink_is_dead(trace_from_all):
     trace_from_all(drawn().set("gw0", filters=Filter.DROPS_PROBES))
+
+
+def test_traces_from_many_vantages_to_a_dark_address_still_end_in_time(tmp_path):
+    network = all_listed(Drawing(60).sites("core agg edge", 1, 1, [Fate.DARK])).network()
+    _, traces = trace_live(network, [(v, network.target(0)) for v in range(60)], out=tmp_path)
+    assert all(isinstance(each, list) for each in traces)

@@ -1,17 +1,19 @@
 """An unlisted hub's pieces, which no evidence has tied, are all asked at once."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
 from hopfleet.budget._calendar import pack_answers
 from hopfleet.core.bookings import ALIAS, ECHO
 from hopfleet.core.findings import Signals
-from hopfleet.core.job import Budget
+from hopfleet.core.job import Budget, Router
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.shard.identifier import Evidence
 from hopfleet.shard.keeper import Keeper
 from hopfleet.shard.news import write_news
-from tests.budget.test_calendar import Counter, claim, most_excess
+from tests.budget.test_calendar import SLOW, Counter, claim, most_excess
 from tests.support.known import known_issue
 
 JOB = Drawing(4).sites("core edge").network().job()
@@ -87,3 +89,12 @@ def test_echoes_to_newcomers_share_a_rate_only_in_a_block_with_most_addresses(ot
     counter.run(7)
     assert len(counter.slots) == 300
     assert (most_excess(list(counter.slots.values()), 50) <= 2) == is_shared
+
+
+@known_issue("A tight router that is half listed")
+def test_a_listed_routers_other_interfaces_fit_its_budget_before_they_are_placed():
+    addresses = [SLOW, *(in_block(1, n) for n in range(8))]
+    counter = Counter(replace(JOB, inventory=(Router("slow", (SLOW,), Budget(20, 10)),)), heard=())
+    counter.book((*claim(n, [])[:7], (), ((addresses[n % 9], 1.0),)) for n in range(900))
+    counter.run(5)
+    assert most_excess(list(counter.slots.values()), 20) < 10

@@ -1,6 +1,9 @@
 """How many probes may wait at a last hop for one address."""
 
+import pytest
+
 from hopfleet.core.bookings import LATE_S
+from hopfleet.core.findings import NO_PREFIX
 from hopfleet.core.probes import Method, Outcome, Result
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.planner.probing import Flow
@@ -8,6 +11,7 @@ from hopfleet.shard.discovery import DARK_S, Discovery
 from hopfleet.shard.gauges import Gauges
 from hopfleet.shard.outlook import Outlook
 from hopfleet.shard.requests import Request
+from tests.support.known import known_issue
 
 TARGET = bytes([0x20, 1]) + bytes(14)
 OUTLOOK = Outlook(Drawing().sites("core edge").network().job(), Gauges(8))
@@ -68,3 +72,18 @@ def test_a_late_refusal_costs_a_second_slot_before_any_bunch_has_shown():
     for rtt_ms, slots in (80, 0), (3_080, 1):
         refusal = Result(0, Method.UDP, TARGET, 0, 20, Outcome.UNREACHABLE, rtt_ms=rtt_ms)
         assert discovery.take_failure(flow, refusal, prompt_s=1.0) == slots
+
+
+@pytest.mark.parametrize(
+    "prefix",
+    [NO_PREFIX, pytest.param(0, marks=known_issue("A last hop that filters some vantages"))],
+)
+def test_a_few_filtered_vantages_do_not_speak_for_the_others(prefix):
+    discovery, requests = Discovery(OUTLOOK), [Request() for _ in range(24)]
+    edge = Result(0, Method.UDP, TARGET, 0, 5, Outcome.TIME_EXCEEDED, bytes([0x20, 2]) + bytes(14))
+    for vantage, request in enumerate(requests):
+        request.flow = Flow(vantage, Method.UDP, TARGET, 0, prefix, results={5: edge})
+        request.hop_limit, request.flags, request.footprint = 6, 0, ()
+    for each in requests[:3]:
+        discovery.take_silence(each)
+    assert sum(not discovery.holds(each) for each in requests[3:]) == 3

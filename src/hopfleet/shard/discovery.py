@@ -12,7 +12,8 @@ from collections import deque
 from typing import TypeAlias
 
 from hopfleet.core.addresses import Address
-from hopfleet.core.bookings import ALIAS, LATE_S, LIVE
+from hopfleet.core.bookings import ALIAS, LATE_S
+from hopfleet.core.findings import NO_PREFIX
 from hopfleet.core.probes import Result
 from hopfleet.planner.probing import Flow
 from hopfleet.shard.outlook import SURE, Outlook
@@ -23,6 +24,7 @@ DISCOVERY_S = 3.0  # RFC 4861
 FIRST_PART, HELD_PART = 0.3, 0.2
 UNEVEN_HOPS = 2  # by which another flow's way may be shorter
 LOOK_S = 0.09  # between two looks for places that silences have left
+DARK_VANTAGES = 9  # whose live traces speak for all, since the last hop may filter a few
 DARK_S = 5.0  # for which a silence counts
 
 _Last: TypeAlias = (
@@ -36,6 +38,7 @@ class Discovery:
         self._needed: set[int] = set()  # prefixes, where that has shown
         # By address, and the router or vantage past which nothing was held: until when that counts.
         self._dark: dict[tuple[Address, Address | int], float] = {}
+        self._unanswered: dict[Address, set[int]] = {}  # the vantages of those, in live traces
         # Of the prefixes that hold probes up: the last hop heard, by vantage and by flow, and
         # counted from each router.
         self._furthest: dict[int, dict[Address | int, int]] = {}
@@ -51,10 +54,7 @@ class Discovery:
         if most == math.inf or request in (sent := self._held_at(flow.target)):
             return False
         if is_full := len(sent) >= most:
-            waiting = self._waiting.setdefault(flow.target, deque())
-            # A live trace's next hop goes before looks past a silence, which may be in vain.
-            is_next = request.flags & LIVE and expired_from(flow, request.hop_limit - 1)
-            waiting.insert(0 if is_next else len(waiting), request)
+            self._waiting.setdefault(flow.target, deque()).append(request)
             self._furthest.setdefault(toward(flow), {})
         else:
             sent.append(request)
@@ -102,6 +102,8 @@ class Discovery:
         if not self._falls_short(request, last := self._last_before(request)):
             self._dark[_stretch(request.flow, last)] = self._now + DARK_S
             self._freed[request.flow.target] = None
+            if request.flow.prefix == NO_PREFIX:
+                self._unanswered.setdefault(request.flow.target, set()).add(request.flow.vantage)
 
     def take_hop(self, flow: Flow, hop: int) -> None:
         """A Time Exceeded."""
@@ -114,6 +116,7 @@ class Discovery:
         self._swept_at = self._now
         self._sent = {a: sent for a in self._sent if (sent := self._held_at(a))}
         self._dark = {stretch: at for stretch, at in self._dark.items() if at > self._now}
+        self._unanswered = {a: self._unanswered[a] for a, _ in self._dark if a in self._unanswered}
         busy = {toward(each.flow) for sent in self._sent.values() for each in sent}
         self._furthest = {prefix: self._furthest[prefix] for prefix in busy & self._furthest.keys()}
 
@@ -124,10 +127,16 @@ class Discovery:
         if request.flags & ALIAS or (is_open and named >= SURE):
             return math.inf
         last = self._last_before(request)
-        is_dark = is_open and self._dark.get(_stretch(flow, last), 0.0) > self._now
-        if is_dark or self._falls_short(request, last):
+        if (is_open and self._is_dark(flow, last)) or self._falls_short(request, last):
             return math.inf
         return 1 if is_dear else self._most(flow, last and last[0])
+
+    def _is_dark(self, flow: Flow, last: _Last) -> bool:
+        if flow.prefix == NO_PREFIX:
+            vantages = self._unanswered.get(flow.target, ())
+            if flow.vantage not in vantages and len(vantages) < DARK_VANTAGES:
+                return False
+        return self._dark.get(_stretch(flow, last), 0.0) > self._now
 
     def _most(self, flow: Flow, router: Address | None = None) -> int:
         return max(int(self._part * self._outlook.burst_toward(flow, router)), 1)
