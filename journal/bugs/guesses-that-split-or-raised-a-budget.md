@@ -22,6 +22,7 @@ A hub that answers from 48 egresses and ignores Echoes is still open: it was ove
 So is a half-listed router of 40 a second. On real processes it dropped 6 replies in one run of two, against over 1,000 before. The cause is not confirmed; its unlisted addresses do have slots of their own until they are placed.
 
 ## What failed
+- Letting any listed router host: one of 2 a second held its neighbours to under 1. One below a tenth of the default rate now hosts none.
 - Taking a listed router as the first host: pieces went to different listed neighbours. Now only a family's head does.
 - Booking the router that last answered a blind probe at the same vantage and hop: 4 of 8 rounds still overran.
 

@@ -15,6 +15,8 @@ A dark address that starts to need discovery within those 5 s can still draw a b
 A later independent test filtered 3 of 24 vantages at the last hop itself. Their silences freed the others, and it dropped 32 of 42 replies.
 In live traces a silence now frees only its own vantage, until nine agree. Rounds still have that fault.
 
+The same test found that the fix made traces to a host that is up time out: each silent hop of any vantage held one of the three places. Live traces now have places for each listed router before the probe, and for each /48 of unlisted ones. Many silent hops in one such /48 still time traces out. An unlisted last hop whose ingresses lie in several, and are not known as one router, can so hold more.
+
 Letting a trace's next hop go ahead of looks past a silence did not help: of 96 traces to a dead address, 7 timed out, against 2. It was taken out.
 
 ## Test

@@ -9,6 +9,7 @@ from hopfleet.lab.simulator import run
 from tests.budget.test_bunched_errors import Discovering
 from tests.budget.test_overruns import all_listed, overrun
 from tests.shard.test_between_rounds import trace_live
+from tests.support.known import known_issue
 
 VANTAGES = 20
 
@@ -53,4 +54,16 @@ def test_one_vantages_uplink_is_dead(trace_from_all):
 def test_traces_from_many_vantages_to_a_dark_address_still_end_in_time(tmp_path):
     network = all_listed(Drawing(60).sites("core agg edge", 1, 1, [Fate.DARK])).network()
     _, traces = trace_live(network, [(v, network.target(0)) for v in range(60)], out=tmp_path)
+    assert all(isinstance(each, list) for each in traces)
+
+
+@pytest.mark.parametrize(
+    "is_listed", [True, pytest.param(False, marks=known_issue("Many traces to one address"))]
+)
+def test_silent_routers_on_their_own_ways_hold_up_no_other_vantages_trace(tmp_path, is_listed):
+    drawing = Drawing(64, "gw# a# b# c# d# e# f# g# core").sites("core edge", 1, 1, [Fate.ANSWERS])
+    network = (
+        drawing.set("a# c# e# g#", silent=True).set("gw# b# d# f#", inventory=is_listed).network()
+    )
+    _, traces = trace_live(network, [(v, network.target(0)) for v in range(64)], out=tmp_path)
     assert all(isinstance(each, list) for each in traces)

@@ -105,3 +105,8 @@ def test_families_that_join_bring_their_bookings(routers):
         routers[each].router.family.owe(0.4, 0.0)
     routers.host({a: HUB, c: HUB})
     assert routers[HUB].router.family.owed_s(0.0) == pytest.approx(0.8)
+
+
+def test_a_very_tight_listed_router_stalls_no_neighbour():
+    (routers := with_listed_hub(Budget(2, 5))).host({PIECE: HUB})
+    assert not hasattr(routers[PIECE].router, "family")

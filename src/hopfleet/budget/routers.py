@@ -31,6 +31,7 @@ NAMED_PIECES, MOST_UNNAMED = 8, 2.0
 
 # Probes start at what fits beside the tightest router that has answered. But a round must end.
 MOST_TIGHTNESS = 5.0
+LEAST_HOST_PART = 0.1  # of the usual rate; a tighter router would stall neighbours that it hosts
 LEAST_ROOM = 3  # for surprises; a listed router with less is frail
 
 REVIEW_GROWTH, LEAST_REVIEW_STEP = 0.05, 3  # of its load, after which its rate and heat are renewed
@@ -348,7 +349,7 @@ class Routers(dict[Address, Interface]):
             host = None if piece.name else self._hosts.get(piece.identity)
             ties = host, *map(self._aliases.get, piece.addresses)
             for address in filter(None, dict.fromkeys(ties)) if piece.addresses else ():
-                _unite(piece.whole, self[address].router.whole)
+                self._unite(piece.whole, self[address].router.whole)
         taken: set[Account] = set()
         for whole in (wholes := dict.fromkeys(piece.whole for piece in pieces)):
             self._budget_listed(whole)
@@ -359,6 +360,18 @@ class Routers(dict[Address, Interface]):
         for piece in wholes | dict.fromkeys(pieces):
             self._share_accounts(piece)
             self.review(piece)
+
+    def _unite(self, piece: Router, host: Router) -> None:
+        """Two families. A listed router leads, unless its place books its probes already."""
+        if piece.name:
+            piece, host = host, piece
+        part = self._budgets.get(host.identity, self.usual.budget).rate / self.usual.budget.rate
+        if piece is host or piece.name or host.is_placed or part < LEAST_HOST_PART:
+            return
+        family, piece.hosted = (piece, *piece.hosted), ()
+        host.hosted += family
+        for each in family:
+            each.hosted_by = host
 
     def _budget_listed(self, whole: Router) -> None:
         """A merge never raises a budget, since an unlisted address may be another router's."""
@@ -415,18 +428,6 @@ class Routers(dict[Address, Interface]):
         shares = BESIDE_PART * max(self._block_sizes[block] / BLOCK_ADDRESSES, 1)
         self._blocks[block].router.slot_s = self.usual.slot_s / shares
         return self._blocks[block]
-
-
-def _unite(piece: Router, host: Router) -> None:
-    """Two families. A listed router leads, unless its place books its probes already."""
-    if piece.name:
-        piece, host = host, piece
-    if piece is host or piece.name or host.is_placed:
-        return
-    family, piece.hosted = (piece, *piece.hosted), ()
-    host.hosted += family
-    for each in family:
-        each.hosted_by = host
 
 
 def _slot_part(account: Account) -> float:

@@ -11,7 +11,7 @@ import math
 from collections import deque
 from typing import TypeAlias
 
-from hopfleet.core.addresses import Address
+from hopfleet.core.addresses import BLOCK_BYTES, Address
 from hopfleet.core.bookings import ALIAS, LATE_S
 from hopfleet.core.findings import NO_PREFIX
 from hopfleet.core.probes import Result
@@ -51,10 +51,10 @@ class Discovery:
     def holds(self, request: Request) -> bool:
         """Whether the probe must wait. If so, a later `tick` returns it."""
         flow, most = request.flow, self._most_beside(request)
-        if most == math.inf or request in (sent := self._held_at(flow.target)):
+        if most == math.inf or request in (sent := self._held_at(lane := self._lane(request))):
             return False
         if is_full := len(sent) >= most:
-            self._waiting.setdefault(flow.target, deque()).append(request)
+            self._waiting.setdefault(lane, deque()).append(request)
             self._furthest.setdefault(toward(flow), {})
         else:
             sent.append(request)
@@ -62,9 +62,9 @@ class Discovery:
 
     def release(self, request: Request) -> None:
         """It has been answered, or will not be sent."""
-        if request in (sent := self._sent.get(request.flow.target, [])):
+        if request in (sent := self._sent.get(lane := self._lane(request), [])):
             sent.remove(request)
-            self._answered[request.flow.target] = None
+            self._answered[lane] = None
 
     def tick(self, now: float) -> list[Request]:
         self._now = now
@@ -101,7 +101,7 @@ class Discovery:
         """The time for a late error is over."""
         if not self._falls_short(request, last := self._last_before(request)):
             self._dark[_stretch(request.flow, last)] = self._now + DARK_S
-            self._freed[request.flow.target] = None
+            self._freed[self._lane(request)] = None
             if request.flow.prefix == NO_PREFIX:
                 self._unanswered.setdefault(request.flow.target, set()).add(request.flow.vantage)
 
@@ -111,6 +111,16 @@ class Discovery:
             last = self._outlook.last_before(flow, hop)
             for key, hops in filter(None, [(flow.vantage, hop), (_key(flow), hop), last]):
                 furthest[key] = max(furthest.get(key, 0), hops)
+
+    def _lane(self, request: Request) -> bytes:
+        """Names the probes that one router may hold together. A live trace goes hop by hop, so its
+        silences in one network need not hold up the traces that are in another."""
+        if (flow := request.flow).prefix != NO_PREFIX or not flow.results:
+            return flow.target
+        if not (last := self._last_before(request)):
+            return flow.target + flow.vantage.to_bytes(2)
+        router = last[0]
+        return flow.target + (router if self._outlook.is_listed(router) else router[:BLOCK_BYTES])
 
     def _sweep(self) -> None:
         self._swept_at = self._now

@@ -95,6 +95,9 @@ class Outlook:
         bursts += [self._listed[router].burst] if router in self._listed else []
         return min([*bursts, self._bursts.get(self.origin(flow), self._any_burst)])
 
+    def is_listed(self, address: Address) -> bool:
+        return address in self._listed
+
     def is_router(self, address: Address) -> bool:
         return address in self._listed or address in self._gauges.seen_by
 
