@@ -5,6 +5,7 @@ import pytest
 
 from hopfleet.core.findings import Purpose
 from hopfleet.core.probes import Outcome
+from tests.support.known import known_issue
 from tests.support.maps import Sketch, path_of, short
 
 
@@ -228,3 +229,13 @@ def test_no_link_is_implied_between_answers_from_before_and_after_a_change(tmp_p
         sketch.link(path)
     sketch.link([2, 3], per_packet=True)
     assert verdicts(sketch, tmp_path)[2, 3, 0] == "per_packet"
+
+
+@known_issue("Implied links lack repeats")
+def test_an_implied_link_is_unconfirmed_until_its_own_ends_have_answered_again(tmp_path):
+    """The route moves from 2 7 to 1 9 between two probes of one flow, which so reads 2 9."""
+    sketch = Sketch()
+    for flow, path in enumerate([[1, 7], [2, 7], [1, 8], [2, 8], [1, 9]]):
+        traces(sketch, *[path] * 10, flow=flow)
+    traces(sketch, [2, 9], flow=8)
+    assert verdicts(sketch, tmp_path)[2, 9, 0] == "unconfirmed"
