@@ -18,10 +18,14 @@ from scapy.layers.l2 import GRE, Ether
 from scapy.layers.vxlan import VXLAN
 
 from hopfleet.core import addresses
+from hopfleet.core.probes import Outcome
 from hopfleet.packets import wire
+from hopfleet.packets.probes import build
 from hopfleet.packets.replies import Discard
+from tests.agent.test_prober import Bench
 from tests.packets.test_replies import (
     AGENT,
+    KEY,
     LABEL_1000,
     NAME,
     TARGET,
@@ -34,6 +38,7 @@ from tests.packets.test_replies import (
     probe,
     read,
 )
+from tests.support.known import known_issue
 
 ENTRY, STOP, OTHER = "2001:db8:4::1", "2001:db8:7::5e6", "2001:db8:8::5e6"
 FRAME = Ether(src="02:00:00:00:00:01", dst="02:00:00:00:00:02", type=0x86DD)
@@ -135,3 +140,30 @@ def test_damaged_headers_never_raise():
         body = bytes(4) + quote[: random.randrange(2 * len(quote))]
         reply = read(wire.ipv6(R, A, wire.ICMPV6, wire.icmpv6(R, A, wire.TIME_EXCEEDED, 0, body)))
         assert isinstance(reply, Discard) or len(reply.target) == 16
+
+
+def outcomes(quote):
+    """What an agent reports if a router's error holds the `quote` of its probe."""
+    flight = (bench := Bench()).send(1, at=0.0)
+    reply = read(error(quote(build(A, KEY, flight.probe, flight.tag))))
+    if not isinstance(reply, Discard):
+        bench.prober.receive(reply, 0.1)
+    bench.prober.expire(1.0)
+    return [outcome for _, outcome in bench.outcomes]
+
+
+def test_an_agent_reports_a_quote_that_ends_with_the_tag():
+    assert outcomes(lambda sent: sent[:48]) == [Outcome.TIME_EXCEEDED]
+
+
+@known_issue("Compact or short quotes")
+@pytest.mark.parametrize(
+    "quote",
+    [
+        lambda sent: inserted(sent, STOP, (43, bytes([0, 0, 5, 1, 0, 77, 0, 0]))),
+        lambda sent: sent[:44],
+    ],
+    ids=["a compact routing header", "cut after the ports"],
+)
+def test_a_router_that_answers_the_only_probe_under_way_is_not_silent(quote):
+    assert outcomes(quote) != [Outcome.UNANSWERED]
