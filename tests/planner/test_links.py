@@ -2,8 +2,10 @@
 
 import pytest
 
+from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Source
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
+from tests.support.known import known_issue
 from tests.support.lab import tiny
 from tests.support.scripted import Round, Script
 
@@ -55,3 +57,14 @@ def test_a_hot_router_that_answers_from_its_egress_shows_its_links(tmp_path):
     result = script.run(tmp_path).check_promises()
     assert result.score.links.recall.whole > 10 * 24
     assert result.score.links.recall.share > 0.99
+
+
+@known_issue("A bundle that few pairs cross")
+def test_bundles_that_one_pair_each_crosses_are_found(tmp_path):
+    """There are so many that no round meets them all by chance."""
+    drawing = Drawing(32)
+    for n in range(14):
+        drawing.link(f"core pop{n}").sites("up# side# pop# edge#", targets=1)
+        drawing.widen(f"side{n} pop{n}", 8)
+    network = drawing.network()
+    assert Round(network, network.job(), tmp_path).score.links.recall.share >= 0.99
