@@ -276,3 +276,16 @@ def test_a_pairs_reply_brings_back_a_branch_that_its_tail_shuns(sketch, tmp_path
         sketch.probe(0, 1, [1, 2, 4, 50, 7], flow=flow)
     sketch.hop(0, 1, 6, 7, flow=9)
     assert path_of(sketch.build(tmp_path), vantage, 1) == path
+
+
+@pytest.mark.parametrize("strays", [0, pytest.param(1, marks=known_issue("A brief outage"))])
+@pytest.mark.parametrize(("hop", "router"), [(5, 3), (6, 4)], ids=["at the end", "past the end"])
+def test_a_loop_that_only_one_probe_met_leaves_nothing_on_a_path(tmp_path, hop, router, strays):
+    """For a moment 4 sends packets back to 3. The same flow is whole before and after."""
+    sketch, path, began = Sketch(), [1, 2, 3, 4, 5], 1.7e9
+    sketch.route(0, 0, path, time=began)
+    for _ in range(strays):
+        sketch.hop(0, 0, hop, router, time=began + 5)
+    for _ in range(10):
+        sketch.probe(0, 0, [*path, None], time=began + 50)
+    assert path_of(sketch.build(tmp_path), 0, 0) == "1! 2! 3! 4! 5!"
