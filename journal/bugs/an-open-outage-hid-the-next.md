@@ -11,6 +11,10 @@ The share came from traces of which nearly half went to the suspect on purpose. 
 ## Fix
 `monitor/reach.py` counts by a fixed, fair sample. The lost and the whole flows are traced in turn, and any that changes sides brings a new survey and event.
 
+An independent test of this fix found four faults in it. A stop at a new address passed for a return, and so did a further vantage's
+longer way: a witness now has the hop at which its own flow stopped. A healthy prefix's usual refusal passed for an outage on a map
+that ended before it. And refusals that a rate limit dropped passed for dark ends, so such flows are traced again, one at a time.
+
 ## Test
 `tests/monitor/test_origins.py`, `tests/monitor/test_model.py`.
 

@@ -10,6 +10,7 @@ Each start and end of a round makes a new monitor, which drops the inquiries und
 
 ## Fix
 A monitor that starts within two minutes of a round's end first concludes the map before. A cancelled round's map is watched only if there is no whole one.
+At first it sent no sentinels while it waited for its inquiries, and missed a short failure. Those of links and pairs now go on.
 
 ## Test
 `test_a_move_just_before_a_round_is_reported_and_its_end_closes_it` in `tests/monitor/test_origins.py`; `tests/monitor/test_containment.py`.

@@ -3,6 +3,7 @@
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Quirk
 from tests.monitor.scenes import Scene, next_round
+from tests.support.known import known_issue
 
 
 def test_routers_that_answer_late_at_random_are_no_event(tmp_path):
@@ -22,3 +23,11 @@ def test_a_pair_is_timed_at_its_target_and_through_a_new_map(tmp_path):
     assert not next_round(watch, tmp_path) + watch.run(130)
     edges["delay_s"][is_slow] -= 0.03
     assert [(it.subject, it.state) for it in watch.run(130)] == [(event.subject, "")]
+
+
+@known_issue("A fall in latency just before a new monitor")
+def test_a_fall_before_the_monitors_first_timing_is_an_event(tmp_path):
+    drawing = Drawing().sites("core e# last#", 2, 2, [Fate.DARK]).set("last0", late_s=0.1)
+    scene = Scene(drawing, tmp_path, watched=((0, 0),))
+    scene.network.routers["late_s"] = 0
+    assert [each.kind for each in scene.watch().run(130)] == ["latency"]

@@ -133,3 +133,12 @@ def test_either_link_of_a_branch_toward_one_origin_is_named(ends, echoes, tmp_pa
     watch = (scene := Scene(drawing, tmp_path)).watch()
     for kind in "down", "up":
         expect(scene, watch, kind, ends)
+
+
+def test_links_are_watched_while_a_map_is_concluded(tmp_path):
+    watch = (scene := Scene(with_spare(), tmp_path)).watch()
+    watch.change(Change(Kind.UNREACHABLE, 1))
+    watch.monitor.conclude()
+    watch.run(30)
+    watch.change(scene.fail("A B"))
+    assert "link_down A B" in scene.told(watch.run(60))

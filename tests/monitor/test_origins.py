@@ -124,3 +124,10 @@ def test_a_new_map_does_not_reach_for_a_vantage_that_is_cut_off(tmp_path):
     watch.readings.clear()
     watch.run(200)
     assert {each.reached for each in watch.readings} == {False}
+
+
+def test_refusals_that_are_rate_limited_are_an_outage(tmp_path):
+    scene = Scene(origins(Fate.DARK).set("last#", unreachable_rate=2), tmp_path)
+    watch = scene.watch()
+    scene.network.prefixes["fate"][:4] = Fate.UNREACHABLE
+    assert extents(watch.run(200)) == [("unreachable", 4, 12)]

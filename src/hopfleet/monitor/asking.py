@@ -201,6 +201,11 @@ class Asker:
 
         return list(filter(None, await self._prober.tasks.gather(map(trace, flow_hops))))
 
+    async def alone(self, flow_hop: FlowHop) -> list[Course]:
+        """After a pause, in which a router's bucket for refusals fills."""
+        await self._prober.sleep(PATIENT_S / 2)
+        return await self.traces([flow_hop])
+
     async def again(self, courses: Iterable[Course]) -> list[Course]:
         """The same flows. Silence is slow to trace, so one that still draws none stays as it is."""
 

@@ -94,6 +94,11 @@ class Course:
             return self.falls_short
         if (usual := baseline.measured_end(vantage, prefix)) is End.REACHED:
             return True
+        # One that gets further than the map has it may show its usual ending for the first time.
+        if self.top - self.loops in self.strange and self.top > max(
+            self.listed.values(), default=0
+        ):
+            return False
         return self.end not in (End.DARK, usual, baseline.end[prefix])
 
     def has_left(self, way: Hops) -> list[int]:

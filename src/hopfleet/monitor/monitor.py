@@ -125,7 +125,8 @@ class Monitor:
             for rovers in self._routes.sentinels, self._ends.sentinels:
                 rovers.hasten(LAST_LOOK_S)
             await prober.sleep(LAST_LOOK_S)
-        self._ticks.clear()
+        # Rovers would raise new inquiries without end.
+        self._ticks[:] = self._links.sentinels.tick, self._pairs.tick
         while self._asker.inquiries and prober.now < ends_at:
             await prober.sleep(TICK_S)
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from hopfleet.core.addresses import text
 from hopfleet.core.events import Event, Kind
-from hopfleet.monitor.asking import Asker
+from hopfleet.monitor.asking import PATIENT_S, Asker
 from hopfleet.monitor.baseline import FlowHop
 from hopfleet.monitor.courses import Course, Times
 from hopfleet.monitor.failures import Failures
@@ -140,12 +140,14 @@ class Outages:
             return
         outage.is_in_review, reach, askable = True, outage.reach, self._askable(outage)
         is_loss, link = reach.is_lost(seen), self._failures.that_stops(seen)
+        reach.was_refused |= is_loss and seen.is_refused
         count = BEHIND_A_LINK if link else PREFIXES
         # Further flows of its pair show if the link is only one branch of a balancer.
         more = [flow_hop._replace(key=flow_hop.key ^ n) for n in range(count if link else 2)]
         survey = await reach.survey(flow_hop, [*askable.values(), *reach.witnesses, *more], count)
         # The survey takes a while, and must not mix two states.
         edges = {flow_hop: is_loss} | {each.flow_hop: False for each in survey.whole[:1]}
+        await self._prober.sleep(PATIENT_S * reach.was_refused)
         after = await self._asker.again(
             it for it in survey.lost + survey.whole if it.flow_hop in edges
         )

@@ -37,6 +37,7 @@ class Reach:
         self.witnesses: dict[FlowHop, Witness] = {}  # of all that have been lost
         self.lost: list[FlowHop] = []  # those that still are
         self.whole: list[FlowHop] = []  # any that got through when they were last surveyed
+        self.was_refused = False  # then a silence may be a refusal that a rate limit has dropped
 
     def is_lost(self, course: Course) -> bool:
         flow_hop = course.flow_hop
@@ -51,7 +52,12 @@ class Reach:
         last = parse(witness.address)
         if last in course.hops.values() or any(map(course.meets, baseline.identities([last]))):
             return False
-        is_as_far = own.vantage == flow_hop.vantage and course.top >= witness.hop
+        if baseline.id(last) == baseline.index.prefixes.last_hop[flow_hop.prefix] != NONE:
+            return course.is_lost  # the map has its whole way
+        is_own = own.vantage == flow_hop.vantage
+        if is_own and witness.ending and course.top + 1 == witness.hop:
+            return True  # it stops where it did, whatever address that router now answers from
+        is_as_far = is_own and not witness.ending and course.top >= witness.hop
         # By a new way, its last router answers from a new address.
         is_on_path = any(course.top in course.meets(each) for each in course.listed)
         stop = course.ids.get(course.top)
@@ -118,7 +124,8 @@ class Reach:
         self.whole = [each.flow_hop for each in survey.whole]
 
     def _witness(self, course: Course) -> Witness:
-        baseline, flow_hop = self._baseline, course.flow_hop
+        """At the first hop that it no longer gets to."""
+        baseline, flow_hop = self._baseline, course.flow_hop.at(course.top + 1)
         for other, known in self.witnesses.items():
             if other.prefix == flow_hop.prefix and not course.is_lost:
                 return replace(
@@ -130,7 +137,13 @@ class Reach:
         last = baseline.index.prefixes.last_hop.item(flow_hop.prefix)
         if last == NONE:
             last = max(course.listed, key=course.listed.__getitem__, default=0)
-        return replace(baseline.witness(flow_hop, baseline.address(last)), ending=end.name.lower())
+        # A flow that still gets to its last hop may meet another of its addresses.
+        top = course.top - course.loops
+        is_there = top in course.hops and top >= max(course.listed.values(), default=top + 1)
+        address = (
+            course.hops[top] if is_there and not course.falls_short else baseline.address(last)
+        )
+        return replace(baseline.witness(flow_hop, address), ending=end.name.lower())
 
     async def _judged(
         self, flow_hops: list[FlowHop], known: Iterable[Course] = ()
@@ -141,16 +154,22 @@ class Reach:
             asker.present(it for it in flow_hops if it[:3] not in tried), is_brief=True
         )
         again = await asker.again(filter(self.is_lost, courses))
+        latest = {each.flow_hop: each for each in courses + again}
+        for each in [*latest.values()] * self.was_refused:
+            if each.end is End.DARK and not (each.is_refused or self.is_lost(each)):
+                latest |= {it.flow_hop: it for it in await asker.alone(each.flow_hop)}
         # A host may answer some vantages and not others.
         whole = [
             each
-            for each in courses + again
+            for each in latest.values()
             if not self.is_lost(each) and (each.listed or each.arrives or self.witnesses)
             if each.arrives
             or each.flow_hop in self.witnesses
             or self._baseline.end[each.flow_hop.prefix] != End.REACHED
         ]
-        return dict.fromkeys(filter(self.is_lost, again), True) | dict.fromkeys(whole, False)
+        return dict.fromkeys(filter(self.is_lost, latest.values()), True) | dict.fromkeys(
+            whole, False
+        )
 
     async def _heard(self, verdicts: dict[Course, bool]) -> dict[Course, bool]:
         """Without those of a vantage that gets nowhere."""

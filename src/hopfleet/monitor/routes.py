@@ -7,7 +7,7 @@ import numpy as np
 from hopfleet.core.addresses import Address
 from hopfleet.core.tasks import Turnstile
 from hopfleet.maps.arrays import NONE, Array
-from hopfleet.monitor.asking import Asker
+from hopfleet.monitor.asking import PATIENT_S, Asker
 from hopfleet.monitor.baseline import FlowHop
 from hopfleet.monitor.courses import Course, Times
 from hopfleet.monitor.links import Links
@@ -108,6 +108,8 @@ class Routes:
                     return None
             if expected and expected in await self._asker.repeat(flow_hop, expected, 2):
                 return None
+            if not (expected or is_watched):  # its sentinel may have drawn the last refusal
+                await self._prober.sleep(PATIENT_S / 2)
             course = await self._asker.trace(flow_hop)
         finally:
             self._turnstile.leave()
