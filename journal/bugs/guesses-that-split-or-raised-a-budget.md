@@ -19,7 +19,9 @@ Drawn hubs of 24 ingresses, with each link in a /48 of its own and a keeper that
 
 A hub that answers from 48 egresses and ignores Echoes is still open: it was overrun on two seeds of four, with up to 19 drops and a peak of 112.
 
-So is a half-listed router of 40 a second. On real processes it dropped 6 replies in one run of two, against over 1,000 before. The cause is not confirmed; its unlisted addresses do have slots of their own until they are placed.
+So is a half-listed router of 40 a second. On real processes it dropped 6 replies in one run of three, against over 1,000 before. The cause is not confirmed; its unlisted addresses do have slots of their own until they are placed.
+
+So are four routers that became one: of two runs on real processes, one peaked at 55, and the other at 137 with 85 drops. The cause is not confirmed; links can still part pieces with equal Echoes before their counters are compared.
 
 ## What failed
 - Letting any listed router host: one of 2 a second held its neighbours to under 1. One below a tenth of the default rate now hosts none.

@@ -12,6 +12,7 @@ from hopfleet.core.addresses import parse
 from hopfleet.core.bookings import ANSWER, ECHOED
 from hopfleet.core.findings import Signals
 from hopfleet.core.job import Budget, Router
+from tests.support.known import known_issue
 
 
 def end(name, link, side):
@@ -304,3 +305,13 @@ def test_a_stranger_that_forwards_alike_is_a_host_only_if_there_is_no_other(is_h
     for each in piece, stranger:
         sketch.flow(each, loopback)
     assert sketch.booked(piece) == [piece, hub if is_hub_known else stranger]
+
+
+@known_issue("Routers that have become one")
+def test_pieces_with_equal_echoes_share_until_their_counters_are_compared():
+    sketch, pieces = Sketch(), [end(name, 0, 1) for name in "ab"]
+    for vantage, piece in enumerate(pieces):
+        sketch.path(piece, end(f"c{vantage}", 0, 1))
+        sketch.echo(piece)
+        sketch.hear(piece, vantages=[vantage], replies=EXPLORED_REPLIES)
+    assert sketch.share(*pieces)
