@@ -11,5 +11,5 @@ def test_each_known_issue_has_an_expected_failure_and_none_is_unlisted():
     listed = {title.lower() for title in re.findall(r"^- \*\*(.+?)\.\*\*", section, re.M)}
     files = set((ROOT / "tests").rglob("*.py"))
     texts = "".join(path.read_text() for path in files - {Path(__file__)})
-    named = re.findall(r'(?:"known issue: |known_issue\(")([^"{]+)"', texts)
+    named = re.findall(r'(?:"known issue: |known_issue\("|bounded\(")([^"{]+)"', texts)
     assert listed == {title.lower() for title in named}
