@@ -1,7 +1,9 @@
 """The five promises, on real processes."""
 
 import json
+import os
 import shlex
+import shutil
 import subprocess
 import sys
 import time
@@ -163,6 +165,15 @@ def test_a_killed_builder_costs_only_time(make_fleet):
             fleet.assert_all_is_well(process)
 
 
+def copy_out_at_the_end(process, disks):
+    """Its private mounts would go with it, unless their namespace is held open."""
+    with Path(f"/proc/{process.pid}/ns/mnt").open("rb"), ExitStack() as stack:
+        stack.callback(os.close, root := os.open(f"/proc/{process.pid}/root", os.O_RDONLY))
+        process.wait(ROUND_LIMIT_S)
+        for disk in disks:
+            shutil.copytree(f"/proc/self/fd/{root}{disk}/store", disk / "store")
+
+
 def test_a_leader_whose_disk_fills_gives_way(make_fleet):
     if subprocess.run([*PRIVATE_MOUNTS, "true"]).returncode:
         pytest.skip("no user namespaces")
@@ -180,6 +191,7 @@ def test_a_leader_whose_disk_fills_gives_way(make_fleet):
         with pytest.raises(OSError, match="No space"), filler.open("wb", buffering=0) as file:
             for _ in range(400):
                 file.write(bytes(1 << 20))
+        copy_out_at_the_end(process, disks.values())
         fleet.assert_all_is_well(process)
 
 
