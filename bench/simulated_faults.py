@@ -53,6 +53,9 @@ def broken_promises(run):
         f"false last hops {shown('last hops')}": score.targets.false_last_hops == 0,
         f"wrong hops or endings {shown('endings')}": score.targets.wrong_ends == 0,
         f"false links {shown('false')}": score.links.false == 0,
+        f"unseen links {shown('unseen')}": score.links.unseen == 0,
+        f"false measured hops {shown('measured')}": score.paths.false_measured == 0,
+        f"false placed silences {shown('placed')}": score.paths.false_placed == 0,
         f"false silent hops {shown('false')}": score.false_silent_hops == 0,
         f"false aliases {shown('aliases')}": score.aliases.precision.share == 1,
     }
