@@ -6,6 +6,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from hopfleet.budget.calendar import Calendar
+from hopfleet.planner.changes.gaps import Gaps
 from hopfleet.planner.changes.rechecks import Rechecks
 from hopfleet.planner.tracing.proving import Proving
 from hopfleet.shard.misses import Misses
@@ -36,7 +37,7 @@ def test_without_leases_the_audit_finds_overruns(tmp_path, monkeypatch):
     Round(network, network.job(), tmp_path / "leased").check_promises()
 
     turn_leases_off(monkeypatch)
-    score = Round(network, network.job(), tmp_path / "unleased").score
+    score = Round(network, network.job(), tmp_path / "unleased", limit_s=60).score
     assert "overruns" in score.failures()
     assert score.load.overruns_known > 0
 
@@ -47,9 +48,13 @@ def test_without_leases_the_audit_finds_false_silent_hops(tmp_path, monkeypatch)
     async def believe(*_):
         return True
 
+    async def hear_nobody(*_):
+        return []
+
     for repeats in "_stays_silent", "_outlasts_limit", "_ends_repeat":
         monkeypatch.setattr(Proving, repeats, believe)
     monkeypatch.setattr(Rechecks, "_start", lambda *_: None)
+    monkeypatch.setattr(Gaps, "_ask_again", hear_nobody)
     monkeypatch.setattr(Misses, "_suspect", lambda *_: None)
     monkeypatch.setattr("hopfleet.maps.building.links._hide_routers", lambda *_: False)
     network = tiny(1, agents=12, prefixes=400)
