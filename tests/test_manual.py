@@ -100,7 +100,7 @@ def network(tmp_path, monkeypatch):
 
 
 def test_the_walks_on_a_saved_map(network):
-    simulate(network, network.job(), Path("map"))
+    assert simulate(network, network.job(), Path("map")).score.paths.branch_recall.share == 1
     follow("tasks/drain.md", "tasks/sql.md")
     pair = {"vantage": "v000", "prefix": "3fff:4::/48"}
     with duckdb.connect() as database:
