@@ -79,3 +79,36 @@ Of the changes from 830ce7f to 613e28c1, a model ran these again in their old fo
 | `emulator/test_answers.py` | As strict. It leaves out two new quirks, whose packets it therefore does not compare |
 | `scripts/test` | Up to 16 workers for 8. No limit changed |
 | all others | New tests, or changes of names and signatures |
+
+## From 478ac3b1 to LAST
+
+A model that wrote none of the changes read them all, with the new tests and the new audit code. Figures marked † are from
+single runs. No fix was taken out to see its test fail. Nobody else read the restorations that this model made itself.
+
+| where | change | verdict |
+|---|---|---|
+| `monitor/test_changes.py`, a new link (855bdf63) | A passing test became an expected failure | **Weaker:** a fix causes [a false `link_down`](bugs/failed-link-was-announced-as-link-up.md). A new test holds it to one alarm |
+| `coordinator/test_{expected_end,rounds}.py` (852beda9) | Several expected ends became none. The input that was 100 s late is now on time† | **Weaker:** the answer was [withdrawn](bugs/expected-end-was-a-guess.md), not mended. An expected failure shows the missing end |
+| `cases/conftest.py` (de4190bf) | 20 s of CPU for a round became 20 s for each virtual second | **Weaker** as a bound on CPU, and as strict on a planner that stands still |
+| `budget/test_routers.py` (ad302222) | A remembered router starts under 20 a second, for 50 | A speed pin that followed a fix. A check of a barely heard address was lost, and is back |
+| `budget/test_guesses.py`, `fleet/test_upkeep.py` | A hub ran 40 s for 45, and needed 200 requests for 300. Any line of `grow` counted, for the first | Restored |
+| `maps/test_ways_round.py`, an unmet router | Only the first line was checked | Restored, on a path one hop longer. The old one adds a line on unknown hops† |
+| `api/test_true_answers.py`, `monitor/test_origins.py` | New, but one allowed 17 wrong pairs where there are none†, and one passed without readings | Tightened |
+| `maps/test_{branches,commands,support,changed_pairs}.py`, `shard/test_discovery.py` | Other expectations | As strict: exact values replace exact values |
+| `emulator/test_answers.py` | It leaves out a new quirk | As strict. Generated `small` networks are unchanged†, on three seeds |
+| the audit and the fault checkers (fa56daaa, 804afc94, 025de955) | More gates and pairs, fewer excuses | Stricter. A link that was seen toward a router's own address is still judged by the wiring alone |
+| all others | | As strict, or stricter |
+
+The same model read these changes from before 478ac3b1, and tried the old forms of the weaker ones:
+
+| where | verdict |
+|---|---|
+| `faults/test_fleet.py`, overload | It takes 439 s† in real time, and 401 to 466 s† in six virtual rounds. OVERLOAD |
+| `agent/test_linux_routers.py` | **Still weaker:** it had not ended after 440 s†, so 300 s cannot return |
+| `planner/test_census.py`, a large last hop | **Still weaker:** the router before it answers 1,325† times, for under 10 |
+| `maps/test_{branches,false_branches,mended_paths}.py` | **Still weaker:** four old inputs fail†, and are now expected failures. The fifth test is back for 20 flows. For 4 it expected a borrowed link, which is no longer listed† |
+| `test_manual.py` (b1d407d3) | **Still weaker:** traces may go "on another branch". The old form passed†, and 72 of 72† virtual rounds found every branch. But a real round's flows cannot be replayed, and no round promises every branch. So a seeded round on that network must now find them all |
+| `cases/` | Weaker: bounds had replaced the expected failures of tight routers, though with lower figures. One expected failure is back (dcd343d2), for the edges alone |
+| `maps/test_doubts.py`, a shorter branch's first turn (86c8d0c1) | As strict: the old input's path has its true 5 hops, for 7, and a new input keeps the long one |
+| `scripts/test` | As strict: the same 300 storms, and a failure of either half fails the run |
+| `fleet/test_{lesser_faults,remembering_agents,orders_across_cuts,second_upgrade}.py` | As strict, or stricter |
