@@ -8,7 +8,7 @@ time, one run each. No test of real processes was run, and no fix was taken out 
 
 | where | change | verdict |
 |---|---|---|
-| `faults/test_fleet.py`, overload | The round's limit went from 600 to 900 s after the test had failed, and it must now save results every 60 s | Weaker. It injects no fault, but it is the fault suite's test of overload, so its limit is no mere speed pin. The new check is a gain, but a round of 601 to 900 s now passes. The old limit cannot be restored, since the round takes [about 640 s](bugs/overload-test-had-a-deadline.md) |
+| `faults/test_fleet.py`, overload | The round's limit went from 600 to 900 s after the test had failed, and it must now save results every 60 s | Weaker. It injects no fault, but it is the fault suite's test of overload, so its limit is no mere speed pin. The new check is a gain, but a round of 601 to 900 s now passes. The old limit cannot be restored, since the round takes [about 640 s](bugs/overload-test-had-a-deadline.md). It was restored later: see the last table |
 | `bench/simulated_faults.py` | Seeds 25, 61 and 107 leave a looping target `inconclusive`. They are listed as expected failures, and `--record` can list more such seeds | Weaker in this one point: at 5ea5549 CI allowed no `inconclusive` target on any seed. The answer is withheld and not false, and a listed seed must fail in just that way. The seeds, faults and timing are unchanged, and the other checks are stricter |
 
 Two more second readers, both models, read the changes from 852d592 to 47fc6ee. They found these looser:
@@ -80,7 +80,7 @@ Of the changes from 830ce7f to 613e28c1, a model ran these again in their old fo
 | `scripts/test` | Up to 16 workers for 8. No limit changed |
 | all others | New tests, or changes of names and signatures |
 
-## From 478ac3b1 to LAST
+## From 478ac3b1 to c22749c9
 
 A model that wrote none of the changes read them all, with the new tests and the new audit code. Figures marked † are from
 single runs. No fix was taken out to see its test fail. Nobody else read the restorations that this model made itself.
@@ -90,20 +90,21 @@ single runs. No fix was taken out to see its test fail. Nobody else read the res
 | `monitor/test_changes.py`, a new link (855bdf63) | A passing test became an expected failure | **Weaker:** a fix causes [a false `link_down`](bugs/failed-link-was-announced-as-link-up.md). A new test holds it to one alarm |
 | `coordinator/test_{expected_end,rounds}.py` (852beda9) | Several expected ends became none. The input that was 100 s late is now on time† | **Weaker:** the answer was [withdrawn](bugs/expected-end-was-a-guess.md), not mended. An expected failure shows the missing end |
 | `cases/conftest.py` (de4190bf) | 20 s of CPU for a round became 20 s for each virtual second | **Weaker** as a bound on CPU, and as strict on a planner that stands still |
-| `budget/test_routers.py` (ad302222) | A remembered router starts under 20 a second, for 50 | A speed pin that followed a fix. A check of a barely heard address was lost, and is back |
+| `budget/test_routers.py` (52512366) | A remembered router starts under 20 a second, for 50 | A speed pin that followed a fix. A check of a barely heard address was lost, and is back |
 | `budget/test_guesses.py`, `fleet/test_upkeep.py` | A hub ran 40 s for 45, and needed 200 requests for 300. Any line of `grow` counted, for the first | Restored |
 | `maps/test_ways_round.py`, an unmet router | Only the first line was checked | Restored, on a path one hop longer. The old one adds a line on unknown hops† |
 | `api/test_true_answers.py`, `monitor/test_origins.py` | New, but one allowed 17 wrong pairs where there are none†, and one passed without readings | Tightened |
 | `maps/test_{branches,commands,support,changed_pairs}.py`, `shard/test_discovery.py` | Other expectations | As strict: exact values replace exact values |
 | `emulator/test_answers.py` | It leaves out a new quirk | As strict. Generated `small` networks are unchanged†, on three seeds |
 | the audit and the fault checkers (fa56daaa, 804afc94, 025de955) | More gates and pairs, fewer excuses | Stricter. A link that was seen toward a router's own address is still judged by the wiring alone |
+| `lab/test_audit_can_fail.py` | The round without leases stops at 60 s. One more safeguard is turned off | As strict on the audit, which is its subject |
 | all others | | As strict, or stricter |
 
 The same model read these changes from before 478ac3b1, and tried the old forms of the weaker ones:
 
 | where | verdict |
 |---|---|
-| `faults/test_fleet.py`, overload | It takes 439 s† in real time, and 401 to 466 s† in six virtual rounds. OVERLOAD |
+| `faults/test_fleet.py`, overload | It takes 439 s† in real time, and 401 to 466 s† in six virtual rounds. Restored to 600 s |
 | `agent/test_linux_routers.py` | **Still weaker:** it had not ended after 440 s†, so 300 s cannot return |
 | `planner/test_census.py`, a large last hop | **Still weaker:** the router before it answers 1,325† times, for under 10 |
 | `maps/test_{branches,false_branches,mended_paths}.py` | **Still weaker:** four old inputs fail†, and are now expected failures. The fifth test is back for 20 flows. For 4 it expected a borrowed link, which is no longer listed† |

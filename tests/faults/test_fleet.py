@@ -24,7 +24,7 @@ from tests.support.lab import tiny
 
 SAVED, BUDGETS, TARGETS, READERS, OVERLOAD = CHECKERS
 ROUND_LIMIT_S = 600
-STILL_S, OVERLOADED_ROUND_S = 60, 900  # without faults, at a tenth of the usual budget
+STILL_S = 60  # without faults, at a tenth of the usual budget
 PRIVATE_MOUNTS = "unshare", "--map-root-user", "--mount"
 
 # Each fault waits for new receipts, so it meets a fleet that has got over the last one. The two
@@ -206,7 +206,7 @@ def test_under_overload_the_round_runs_late(make_fleet):
             is_running = fleet.saves_more(process)
             assert time.monotonic() < saved_at + STILL_S, "the round stood still"
             saved_at = time.monotonic()
-            assert saved_at < began + OVERLOADED_ROUND_S
+            assert saved_at < began + ROUND_LIMIT_S
         fleet.assert_all_is_well(process)
 
 
