@@ -77,6 +77,11 @@ class Panel:
         votes = [self._is_back(each) for each in courses if each.flow_hop.at(1) in self._old]
         return 2 * sum(votes) >= len(votes) > 0
 
+    def is_back_unseen(self, course: Course) -> bool:
+        """A saved witness may lack its new way, and then its return shows as no change."""
+        is_same = not (course.is_lost or self.left(course))
+        return is_same and course.flow_hop.at(1) in self._old and self._is_back(course)
+
     def take_back(self, courses: Iterable[Course]) -> None:
         """A flow that had moved in two places may have returned in one."""
         for course in courses:

@@ -53,10 +53,10 @@ class Reach:
         if last in course.hops.values() or any(map(course.meets, baseline.identities([last]))):
             return False
         if baseline.id(last) == baseline.index.prefixes.last_hop[flow_hop.prefix] != NONE:
-            return course.is_lost  # the map has its whole way
+            return course.is_lost or self._stays_lost(course)  # the map has its whole way
         is_own = own.vantage == flow_hop.vantage
-        if is_own and witness.ending and course.top + 1 == witness.hop:
-            return True  # it stops where it did, whatever address that router now answers from
+        if is_own and witness.ending and course.top < witness.hop:
+            return True  # it gets no further, whatever address that router now answers from
         is_as_far = is_own and not witness.ending and course.top >= witness.hop
         # By a new way, its last router answers from a new address.
         is_on_path = any(course.top in course.meets(each) for each in course.listed)
@@ -68,6 +68,16 @@ class Reach:
             or (stop != NONE and bool(course.wires.after(stop)))
         )
         return is_short and not is_as_far
+
+    def _stays_lost(self, course: Course) -> bool:
+        """Whether its pair is lost, and nothing shows a return. Silence after a strange address
+        does not: that may be the router that drops it, reached by another link."""
+        lacked = [self.witnesses[it].hop for it in self.lost if it[:2] == course.flow_hop[:2]]
+        length = max(course.listed.values(), default=0)
+        if not lacked or course.top >= length or (course.is_refused and not self.was_refused):
+            return False
+        beyond = min(length, *lacked)
+        return not any(course.meets(it) for it, hop in course.listed.items() if hop >= beyond)
 
     def was_whole(self, course: Course) -> bool:
         """Whether its pair is known to have got further. Some vantages never do."""

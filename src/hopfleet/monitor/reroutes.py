@@ -252,6 +252,8 @@ class Reroutes:
         if not is_steady:
             return
         if panel.is_return(changed):
+            unseen = filter(panel.is_back_unseen, courses)
+            changed += [dataclasses.replace(each, before={}) for each in unseen]
             panel.take_back(changed)
         else:
             since, is_diverted = panel.steady_at, self._failures.has_diverted
