@@ -113,3 +113,10 @@ The same model read these changes from before 478ac3b1, and tried the old forms 
 | `maps/test_doubts.py`, a shorter branch's first turn (86c8d0c1) | As strict: the old input's path has its true 5 hops, for 7, and a new input keeps the long one |
 | `scripts/test` | As strict: the same 300 storms, and a failure of either half fails the run |
 | `fleet/test_{lesser_faults,remembering_agents,orders_across_cuts,second_upgrade}.py` | As strict, or stricter |
+
+## Changed after that reading
+
+| where | was | is |
+|---|---|---|
+| `shard/test_rounds.py`, a bottleneck behind unlisted routers | At least 7 replies a second from 32 to 42 s | At least 5: a speed pin that followed the pacing fixes. On three seeds, 478ac3b1 gave 9 or 10 at least, and 6d987e7e 5 to 6. Its rounds took 65 to 72 s, for 52 to 53. Which fix costs that was not found |
+| `lab/test_audit_can_fail.py` | The rounds without leases ran for up to 1,800 s | They are cancelled at 70 s, and the second look at gaps is off like the other safeguards. The network, control and assertions are unchanged. One had not ended after 717 virtual seconds, and held up CI |

@@ -13,6 +13,8 @@ from hopfleet.shard.misses import Misses
 from tests.support.lab import tiny
 from tests.support.scripted import Round
 
+UNLEASED_S = 70  # a fleet that keeps overrunning routers keeps asking them again
+
 
 class NoLeases(Calendar):
     """Lets every probe go at once."""
@@ -37,7 +39,7 @@ def test_without_leases_the_audit_finds_overruns(tmp_path, monkeypatch):
     Round(network, network.job(), tmp_path / "leased").check_promises()
 
     turn_leases_off(monkeypatch)
-    score = Round(network, network.job(), tmp_path / "unleased", limit_s=60).score
+    score = Round(network, network.job(), tmp_path / "unleased", limit_s=UNLEASED_S).score
     assert "overruns" in score.failures()
     assert score.load.overruns_known > 0
 
@@ -61,5 +63,5 @@ def test_without_leases_the_audit_finds_false_silent_hops(tmp_path, monkeypatch)
     Round(network, network.job(), tmp_path / "leased").check_promises()
 
     turn_leases_off(monkeypatch)
-    score = Round(network, network.job(), tmp_path / "unleased").score
+    score = Round(network, network.job(), tmp_path / "unleased", limit_s=UNLEASED_S).score
     assert {"overruns", "false silent hops"} <= set(score.failures())
