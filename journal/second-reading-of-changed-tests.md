@@ -120,3 +120,4 @@ The same model read these changes from before 478ac3b1, and tried the old forms 
 |---|---|---|
 | `shard/test_rounds.py`, a bottleneck behind unlisted routers | At least 7 replies a second from 32 to 42 s | At least 5: a speed pin that followed the pacing fixes. On three seeds, 478ac3b1 gave 9 or 10 at least, and 6d987e7e 5 to 6. Its rounds took 65 to 72 s, for 52 to 53. Which fix costs that was not found |
 | `lab/test_audit_can_fail.py` | The rounds without leases ran for up to 1,800 s | They are cancelled at 70 s, and the second look at gaps is off like the other safeguards. The network, control and assertions are unchanged. One had not ended after 717 virtual seconds, and held up CI |
+| `planner/test_warm_rounds.py`, an unchanged network | Two points of accuracy, on 300 sampled pairs | The same bound on all 8,000. With two shards the sample showed a loss of 2.3 points, and all pairs one of 1.0 |

@@ -68,9 +68,10 @@ def to(receiver):
 
 
 def finish(pacer, count):
-    finished = []
+    finished, poll = [], select.poll()  # `select` fails on descriptors over 1,023
+    poll.register(pacer.bell, select.POLLIN)
     while len(finished) < count:
-        assert select.select([pacer.bell], [], [], 30)[0]
+        assert poll.poll(30_000)
         finished += pacer.take()
     return finished
 

@@ -34,7 +34,7 @@ def test_an_unchanged_network_is_mapped_as_well(tmp_path, shards):
     cold, warm = two_rounds(tmp_path, network, network, shards=shards)
     warm.check_promises()
     assert warm.score.links.recall.share > cold.score.links.recall.share - 0.01
-    assert warm.score.paths.accuracy.share > cold.score.paths.accuracy.share - 0.02
+    assert warm.run.score.paths.accuracy.share > cold.run.score.paths.accuracy.share - 0.02
 
 
 @pytest.mark.parametrize("seed", [2, 3])
