@@ -51,7 +51,8 @@ class Aliasing:
         return self.stopped or (self._resolver.idle and not self._locating)
 
     def follow(self, advice: Advice) -> None:
-        for address, _ in advice.sightings:
+        # What a shard knows before any agent has come, its predecessor has met and asked.
+        for address, _ in advice.sightings if self._prober.lessor.alive else ():
             if router := self._listed.get(address):
                 self._located[router] += 1
             if is_identity(address) and not (router and self._located[router] > LISTED_LOCATED):
