@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 from contextlib import closing
+from itertools import product
 
 import pytest
 
@@ -167,6 +168,42 @@ def test_a_replica_that_a_restore_has_removed_does_not_run(start, tmp_path, befo
     removed = dict.fromkeys(before[len(after) :], before)  # perhaps a majority of their list
     assert start(late=after, **lists | removed) == fleet + [STOPS] * len(removed)
     assert start(**removed) == [REFUSED] * len(removed)
+
+
+def name_generation(tmp_path, machines, name):
+    """Each is a machine and its replica's name, such as "nc"."""
+    for (machine, replica), is_named in product(machines, (False, True)):
+        disk = Disk(tmp_path / machine / replica / "store")
+        asyncio.run(disk.remember(Marks(names=frozenset({name}), is_named=is_named)))
+
+
+def restore_generation(tmp_path, machines, name):
+    for machine, replica in machines:
+        shutil.rmtree(tmp_path / machine, ignore_errors=True)
+        name_generation(tmp_path, [machine + replica], name)
+        mark_restored(tmp_path / machine / replica / "store")
+
+
+@pytest.mark.parametrize(
+    "backup", [2, pytest.param(1, marks=known_issue("Removed replicas after a second restore"))]
+)
+def test_removed_replicas_retire_whichever_backup_is_restored(start, tmp_path, backup):
+    restore_generation(tmp_path, ["aa", "bb", "cc"], 1)
+    assert start(a="abc", b="abc", c="abc") == [RUNS] * 3
+    name_generation(tmp_path, ["aa", "bb", "cc"], 2)
+    restore_generation(tmp_path, ["aa"], backup)
+    assert start(late="a", a="a", b="abc", c="abc") == [RUNS, STOPS, STOPS]
+
+
+@known_issue("A restore forgets a replacement")
+def test_a_replaced_machine_with_an_empty_disk_stays_out_after_a_restore(start, founded, tmp_path):
+    fleet = dict.fromkeys("abn", "abc")
+    start(moved="ab", **fleet)
+    restore_generation(tmp_path, ["aa", "bb", "nc"], 1)
+    start(moved="ab", **fleet)
+    name_generation(tmp_path, ["aa", "bb", "nc"], 2)
+    shutil.rmtree(tmp_path / "c")
+    assert start(moved="ab", late="n", **fleet, c="abc")[:3] == [RUNS] * 3
 
 
 def test_one_that_founded_a_fleet_alone_stops_when_the_others_return(start, founded, tmp_path):
