@@ -37,7 +37,7 @@ SAMPLE_S = 0.1
 PROGRESS_S = 1.0
 AGENTS_PER_HOST, PREFIXES_PER_HOST = 150, 50_000  # an emulator process for each
 BUSIEST_PREFIXES = 200_000  # with more, a round is longer but no busier
-NICENESS = 10  # of the fleet: real routers do not wait for its CPU, so emulated ones must not
+NICENESS = 19  # of the fleet: real routers do not wait for its CPU, so emulated ones must not
 
 Progress = Callable[[str, FleetStatus], None]  # given the web page's address
 
