@@ -16,7 +16,7 @@ Three more shapes had the same effect:
 The probe's own header is found by its source address, wherever that lies in the quote. A parser for each tunnel (IPv6 in IPv6, GRE, VXLAN...) would have been longer and still incomplete.
 
 A quote that ends before the probe's tag still matches nothing. RFC 4443 asks for as much as fits in 1,280 bytes.
-Nor does one under a compact routing header (RFC 9631), which names its stops by numbers that only the network knows.
+A compact routing header has [its own fix](quote-that-names-no-target.md).
 
 ## Test
 `tests/packets/test_quotes.py`.

@@ -156,14 +156,24 @@ def test_an_agent_reports_a_quote_that_ends_with_the_tag():
     assert outcomes(lambda sent: sent[:48]) == [Outcome.TIME_EXCEEDED]
 
 
-@known_issue("Compact or short quotes")
-@pytest.mark.parametrize(
-    "quote",
-    [
-        lambda sent: inserted(sent, STOP, (43, bytes([0, 0, 5, 1, 0, 77, 0, 0]))),
-        lambda sent: sent[:44],
-    ],
-    ids=["a compact routing header", "cut after the ports"],
-)
-def test_a_router_that_answers_the_only_probe_under_way_is_not_silent(quote):
-    assert outcomes(quote) != [Outcome.UNANSWERED]
+def compact(sent, kind=5):
+    return inserted(sent, STOP, (43, bytes([0, 0, kind, 1, 0, 77, 0, 0])))
+
+
+@pytest.mark.parametrize("kind", [5, 6, 253])
+def test_a_quote_that_does_not_name_the_target_is_matched_by_its_tag(kind):
+    bench = Bench()
+    flight = [bench.send(id, at=0.0) for id in range(3)][1]
+    bench.prober.receive(read(error(compact(build(A, KEY, flight.probe, flight.tag), kind))), 0.1)
+    bench.prober.expire(1.0)
+    silent = Outcome.UNANSWERED
+    assert bench.outcomes == [(1, Outcome.TIME_EXCEEDED), (0, silent), (2, silent)]
+
+
+def test_such_a_quote_of_another_programs_packet_matches_nothing():
+    assert read(error(compact(probe(key=b"else")))) is Discard.FOREIGN
+
+
+@known_issue("A quote that ends before the tag")
+def test_a_router_that_answers_the_only_probe_under_way_is_not_silent():
+    assert outcomes(lambda sent: sent[:44]) != [Outcome.UNANSWERED]

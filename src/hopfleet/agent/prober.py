@@ -14,6 +14,7 @@ from hopfleet.agent.session import Session
 from hopfleet.agent.troubles import Troubles
 from hopfleet.core.addresses import Address
 from hopfleet.core.probes import SLOT_WIDTH_S, Outcome, Probe, Result
+from hopfleet.packets.headers import UNNAMED
 from hopfleet.packets.probes import MAX_TAG, flow_port
 from hopfleet.packets.replies import Reply
 
@@ -49,8 +50,9 @@ class Prober:
         self._order = itertools.count()
         self._waiting: list[tuple[float, int, Flight]] = []
         self._timeouts: list[tuple[float, int, Flight]] = []
-        self._remembered: deque[tuple[float, bytes]] = deque()
+        self._remembered: deque[tuple[float, Flight]] = deque()
         self._flights: dict[bytes, Flight | None] = {}  # by `_key`; None until it is sent
+        self._latest: dict[int, Flight] = {}  # by tag, for quotes that do not name the target
         self._deaf_at = -math.inf
         self._troubles = Troubles()
 
@@ -99,7 +101,7 @@ class Prober:
 
     def sent(self, flight: Flight, at: float) -> None:
         flight.sent_at = at
-        self._flights[flight.key] = flight
+        self._flights[flight.key] = self._latest[flight.tag] = flight
         heappush(self._timeouts, (at + flight.probe.wait_s, next(self._order), flight))
 
     def missed(self, flight: Flight) -> None:
@@ -119,7 +121,10 @@ class Prober:
             self.missed(flight)
 
     def receive(self, reply: Reply, at: float) -> None:
-        flight = self._flights.get(_key(reply.target, reply.tag))
+        if reply.target == UNNAMED:
+            flight = self._latest.get(reply.tag)
+        else:
+            flight = self._flights.get(_key(reply.target, reply.tag))
         if flight is None or reply.port != flow_port(flight.probe.flow):
             self.counters["foreign"] += 1
             return
@@ -179,7 +184,10 @@ class Prober:
                 _report_silence(flight, Outcome.NOT_SENT)
         forgotten = now - REMEMBER_S
         while remembered and remembered[0][0] < forgotten:
-            del self._flights[remembered.popleft()[1]]
+            flight = remembered.popleft()[1]
+            del self._flights[flight.key]
+            if self._latest.get(flight.tag) is flight:
+                del self._latest[flight.tag]
 
     def _give_up(self, flight: Flight, outcome: Outcome, code: int = 0) -> None:
         self.counters["missed"] += 1
@@ -189,7 +197,7 @@ class Prober:
     def _remember(self) -> Flight:
         """End the first wait."""
         ends_at, _, flight = heappop(self._timeouts)
-        self._remembered.append((ends_at, flight.key))
+        self._remembered.append((ends_at, flight))
         return flight
 
 

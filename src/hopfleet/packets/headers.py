@@ -9,6 +9,7 @@ _ROUTING, _AUTHENTICATION = 43, 51
 # Hop-by-hop and destination options, mobility, HIP, Shim6 and the two for experiments (RFC 7045).
 _EXTENSIONS = frozenset({0, 60, 135, 139, 140, 253, 254, _ROUTING, _AUTHENTICATION, wire.FRAGMENT})
 _SOURCE_ROUTES, _RPL_ROUTE, _SEGMENT_ROUTE = (0, 2), 3, 4  # routing types
+UNNAMED: Address = bytes(16)  # a destination that only the routers of its network can read
 
 
 class Chain(NamedTuple):
@@ -46,4 +47,6 @@ def _final_destination(route: bytes, current: Address) -> Address:
     elif kind == _RPL_ROUTE and stops_left:  # RFC 6554: it omits the bytes that they share
         shared, padding = route[4] & 0xF, route[5] >> 4
         final = current[:shared] + stops[: len(stops) - padding][shared - 16 :]
+    elif stops_left:  # such as a compact one (RFC 9631), which numbers its stops
+        final = UNNAMED
     return final if len(final) == len(current) else current
