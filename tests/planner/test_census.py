@@ -51,15 +51,14 @@ def test_every_last_hop_of_a_generated_network_is_found():
     assert len(count.wrong()) + len(count.unfinished()) <= len(count.ends) / 1000
 
 
-def test_a_large_last_hop_answers_about_once_for_each_prefix_and_its_upstream_for_the_dark():
+def test_a_large_last_hop_answers_about_twice_for_each_prefix_and_its_upstream_hardly():
     fates = [Fate.DARK] * 14 + [Fate.ANSWERS] * 2 + [Fate.UNREACHABLE] * 2 + [Fate.LATE_UNREACHABLE]
     drawing = Drawing().sites(SITE, targets=2_000, fates=fates)
     count = count_right(drawing)
     second_looks = 2_000 * 3 // len(fates)  # at each refusal
     last, upstream = (requests_at(count, each) for each in drawing.routers("edge0 agg0"))
-    assert last < 2_000 + second_looks + 450  # samples
-    assert upstream < 2_000 * 14 // len(fates)
-    assert last + upstream < 4_110  # about two opinions for each prefix
+    assert last < 2 * 2_000 + second_looks + 150  # samples
+    assert upstream < 100
     assert count.probes < 16.5 * 2_000
 
 

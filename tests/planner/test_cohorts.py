@@ -1,4 +1,4 @@
-"""Last hops with so many prefixes that most share an inquiry, and few ask the router twice."""
+"""Last hops with so many prefixes that most share an inquiry, and few ask the router thrice."""
 
 import pytest
 
@@ -14,11 +14,11 @@ __all__ = ["disturb"]
 USUAL = [Fate.DARK] * 23 + [Fate.ANSWERS] * 3 + [Fate.LATE_UNREACHABLE] * 5 + [Fate.LOOP]
 
 
-def test_a_last_hop_that_each_vantage_enters_by_its_own_link_answers_about_once_for_each():
+def test_a_last_hop_that_each_vantage_enters_by_its_own_link_answers_about_twice_for_each():
     drawing = Drawing(access="gw# up# in#").link("in0 a0 edge").link("in1 a1 b1 edge")
     drawing.sites("in2 a2 b2 c2 edge", 1, 4_000, USUAL)
     for seed in range(2):
-        assert requests_at(count_right(drawing, seed), *drawing.routers("edge")) < 1.5 * 4_000
+        assert requests_at(count_right(drawing, seed), *drawing.routers("edge")) < 2.4 * 4_000
 
 
 def test_nor_more_often_when_its_identity_changes():
@@ -29,7 +29,7 @@ def test_nor_more_often_when_its_identity_changes():
         count.prober.at(50, count.census.identify, dict.fromkeys(own, own[0]))
 
     count = count_right(drawing, prepare=prepare)
-    assert requests_at(count, *drawing.routers("edge")) < 1.2 * 3_000
+    assert requests_at(count, *drawing.routers("edge")) < 2.2 * 3_000
 
 
 def test_few_prefixes_need_an_inquiry(monkeypatch):
@@ -59,10 +59,10 @@ def test_a_covering_route_leads_some_prefixes_to_a_busy_last_hop(disturb):
     check(Count(network))
 
 
-def stopped_at_a_busy_router(disturb, vantage, kind, count, fates):
+def stopped_at_a_busy_router(disturb, vantage, kind, count, fates, way):
     """The others do not pass that router, and their paths are no longer."""
-    drawing = Drawing().sites("core agg# edge#", 1, 600, list(ENDINGS)[:3])
-    network = as_one_origin(drawing.sites("core agg# edge#", 1, count, fates))
+    drawing = Drawing().sites(way, 1, 600, list(ENDINGS)[:3])
+    network = as_one_origin(drawing.sites(way, 1, count, fates))
     for each, hop in ("detour", 3), (kind, 5):
         disturb(network, each, range(600, 600 + count), hop, 0, 3_600, [vantage])
 
@@ -73,6 +73,7 @@ def stopped_at_a_busy_router(disturb, vantage, kind, count, fates):
     return Count(network, prepare=goes_first)
 
 
+@pytest.mark.parametrize("way", ["core agg# edge#", "core agg edge#"])
 @pytest.mark.parametrize("vantage", range(3))
 @pytest.mark.parametrize(
     ("kind", "count", "fates"),
@@ -86,9 +87,9 @@ def stopped_at_a_busy_router(disturb, vantage, kind, count, fates):
     ],
 )
 def test_a_busy_last_hop_stops_one_vantage_on_its_way_to_another(
-    disturb, vantage, kind, count, fates
+    disturb, vantage, kind, count, fates, way
 ):
-    check(stopped_at_a_busy_router(disturb, vantage, kind, count, fates))
+    check(stopped_at_a_busy_router(disturb, vantage, kind, count, fates, way))
 
 
 def test_a_shard_that_is_short_of_cpu_keeps_a_large_blocks_last_hop_busy():

@@ -1,4 +1,4 @@
-"""The census: every prefix's last hop, for about one reply from that router.
+"""The census: every prefix's last hop, for about two replies from that router.
 
 A `block`'s prefixes are traced by `descents`, and sorted into `cohorts` by their replies. The first
 of each gets an `inquiry`, and the others are its `followers`. An inquiry asks the block's `views`,

@@ -7,12 +7,11 @@ from collections.abc import Hashable, Mapping, Sequence
 from dataclasses import dataclass, field
 from random import Random
 
-from hopfleet.core.addresses import Address, is_identity
+from hopfleet.core.addresses import Address
 from hopfleet.core.job import Job
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Future, Task, Tasks, Turnstile
 from hopfleet.planner import constants
-from hopfleet.planner.allowance import LEAST_LOAD_S
 from hopfleet.planner.census.pool import Pool
 from hopfleet.planner.census.trace import Trace
 from hopfleet.planner.census.vantages import Vantages
@@ -58,7 +57,6 @@ class Context:
     hidden_hosts: dict[Address, dict[int, int]] = field(default_factory=dict)
     # By a last hop: the addresses in its prefixes' loops, for any vantage.
     looped: defaultdict[Address, set[Address]] = field(default_factory=lambda: defaultdict(set))
-    stood_in: Counter[Address] = field(default_factory=Counter)  # replies, for a spared last hop
     firewalls: set[Address] = field(default_factory=set)  # that refuse from another address
     passers: set[int] = field(default_factory=set)  # vantages that have got past others' stops
     reviewed: set[int] = field(default_factory=set)  # keys of blocks and of last hops that are done
@@ -69,7 +67,6 @@ class Context:
 
     def __post_init__(self) -> None:
         self.bulk = Turnstile(self.prober.tasks, constants.BULK_WINDOW)
-        self._second_opinions = Pool(self.random, self.identities)
         self.second_looks = Pool(self.random, self.identities)
         self.streams = itertools.count(1)
 
@@ -81,18 +78,6 @@ class Context:
 
     def last_length(self, vantage: int, prefix: int) -> int:
         return self.last.length(vantage, prefix) if self.last else 0
-
-    def spares_second_opinion(self, last_hop: Address, ways_in: set[Address]) -> bool:
-        """Unless those that answer in its place would then need longer than it does."""
-        rate, pool = self.prober.learned_rate, self._second_opinions
-        if not (is_identity(last_hop) and pool.spares(last_hop, unless_cool=not rate(last_hop))):
-            return False
-        most = pool.counts[self.router(last_hop)]
-        load_s = self.prober.load_s
-        if load_s(last_hop) <= LEAST_LOAD_S:
-            return all(load_s(each) <= load_s(last_hop) for each in ways_in)
-        has_room = (not rate(k) and self.stood_in[self.router(k)] < most for k in ways_in)
-        return bool(rate(last_hop)) or all(has_room)
 
     def await_others(self, ends: Mapping[int, End], present: set[int]) -> bool:
         """If too few vantages have tried these ends, the others do once they come."""

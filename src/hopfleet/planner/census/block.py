@@ -88,7 +88,6 @@ class Block:
         tracing = tasks.spawn(tasks.gather([self._trace_all(sorted(resumed)), cohorts.run()]))
         tasks.after(tracing, self._stir)
         await self._stirred  # nothing waits for the loops
-        await cohorts.ask_spared()
         self._stops.top_up()
         while self._stirred.done:
             self._stirred = Future()
@@ -260,11 +259,11 @@ class Block:
         self._count_traced(prefix)
         return inquiry
 
-    def follow(self, prefix: int, model: Model, since: float, rival: View | None) -> None:
+    def follow(self, prefix: int, model: Model, since: float) -> None:
         """Give a prefix the end of another, whose probes have drawn the same replies."""
         view, trace, end, _ = model.opinion
         view.learn(trace)
-        self._followers.add(prefix, model, since, rival)
+        self._followers.add(prefix, model, since)
         self._stops.take(prefix, end, trace.gap, is_certain=model.verdict.basis is Basis.QUOTED)
         self._save(view, prefix, model.verdict)
         self._count_traced(prefix)

@@ -12,7 +12,6 @@ from typing import Protocol
 
 import numpy as np
 
-from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Ending
 from hopfleet.core.tasks import Future, Turnstile
 from hopfleet.maps.arrays import NONE
@@ -22,7 +21,6 @@ from hopfleet.planner.census.descents import TICK_S, Descent, Descents, Pace, Si
 from hopfleet.planner.census.followers import Model
 from hopfleet.planner.census.inquiry import Begun, Inquiry, Precedents
 from hopfleet.planner.census.opinions import Opinion
-from hopfleet.planner.census.rivals import Rivals
 from hopfleet.planner.census.view import Lengths, View
 from hopfleet.planner.census.views import Views
 
@@ -39,7 +37,7 @@ class Tracer(Protocol):
 
     async def trace(self, prefix: int, begun: Sequence[Begun] = ()) -> Inquiry | None: ...
 
-    def follow(self, prefix: int, model: Model, since: float, rival: View | None) -> None: ...
+    def follow(self, prefix: int, model: Model, since: float) -> None: ...
 
 
 @dataclass(eq=False, slots=True)
@@ -50,7 +48,6 @@ class _Cohort:
     winner: Model | None = None  # unless a second opinion is wanted
     is_beaten: bool = False  # by another router, so that a second opinion needs its own long look
     lengths: defaultdict[View, Lengths] = field(default_factory=lambda: defaultdict(Lengths))
-    ways_in: set[Address] = field(default_factory=set)  # before its last hop, for second vantages
 
 
 class Cohorts:
@@ -69,7 +66,6 @@ class Cohorts:
         self._prefixes = prefixes
         self._first = np.full(len(prefixes), NONE, np.int32)  # the cohort, by the first vantage
         self._times = np.zeros((len(prefixes), 2))  # of each vantage's last probe
-        self._is_spared = np.zeros(len(prefixes), bool)  # its last hop answers no second vantage
         self._cohorts: list[_Cohort] = []
         self._by_sight: dict[Hashable, _Cohort] = {}
         self._known: dict[Hashable, Descent] = {}
@@ -96,34 +92,6 @@ class Cohorts:
         if self._left:
             await self._ended
         self._known.clear()  # they lead back here, and a shard collects no cycles
-
-    async def ask_spared(self) -> None:
-        """Give second opinions after all, where their sample has spoken against a router."""
-        rivals = Rivals(self._context, self._views.of)
-        reached = defaultdict[int, list[_Cohort]](list)
-        for cohort in self._cohorts:
-            if len(cohort.models) == 1 and cohort.models[0].opinion.trace.arrival:
-                reached[id(cohort.models[0].record)].append(cohort)
-
-        async def check(cohort: _Cohort) -> None:
-            [model] = cohort.models
-            controls = [
-                (self._prefixes[row], each.models[0].opinion.trace.gap)
-                for each in reached[id(model.record)]
-                for row in np.flatnonzero(self._first == each.number)
-            ]
-            address, others = model.opinion.address, model.record.rivals.values()
-            tests = (rivals.is_level(address, each, controls) for each in others)
-            if model.record.is_refuted or not all(await self._tasks.gather(tests)):
-                rows = np.flatnonzero(self._is_spared & (self._first == cohort.number)).tolist()
-                await self._tasks.each(rows, ask, min(len(rows), constants.WIDEST_WINDOW))
-
-        async def ask(row: int) -> None:
-            begun = self._begun(row, self._cohorts[self._first[row]].models)
-            await self._block.trace(self._prefixes[row], begun)
-
-        sparing = np.unique(self._first[self._is_spared])
-        await self._tasks.gather(check(self._cohorts[number]) for number in sparing)
 
     def _begin(self, row: int) -> None:
         last = self._context.last_end(prefix := self._prefixes[row])
@@ -168,22 +136,12 @@ class Cohorts:
 
     def _take_second(self, descent: Descent, row: int, sight: Sight | None, sent: float) -> None:
         first = self._cohorts[self._first[row]]
-        [model], lengths = first.models, first.lengths[descent.view]
-        is_alike = sight and sight.sender in (NONE, model.sight.sender)
-        if sight and is_alike and self._is_spared[row] and sight.top < descent.guess[1]:
-            if sight.top:
-                way_in = self._prober.addresses[sight.router]
-                self._context.stood_in[self._context.router(way_in)] += 1
-                if way_in not in first.ways_in:
-                    first.ways_in.add(way_in)
-                    return self._ask_second(row, first, is_spared=False)
-            lengths.add(descent.guess[1])
-            return self._end(row, model, 0)
+        lengths = first.lengths[descent.view]
         if sight and sight.top:
             lengths.add(sight.top)
         elif not sight:  # as a rule, routers have answered at its first hop and the next
             lengths.add(max(descent.first) + 1)
-        self._times[row, 1], self._is_spared[row] = sent, False
+        self._times[row, 1] = sent
         self._sort(descent, row, sight, first)
 
     def _sort(self, descent: Descent, row: int, sight: Sight | None, first: _Cohort | None) -> None:
@@ -232,44 +190,24 @@ class Cohorts:
         is_usual = view.is_usual(trace, model.record) and end.last_hop not in self._views.stops
         if not is_usual or (len(models) > 1 and not winner):
             return self._hand_over(row, self._begun(row, models))
-        if len(models) == 1:
-            self._first[row] = cohort.number
         if winner:
             return self._end(row, winner, models.index(winner))
-        self._ask_second(row, cohort, is_spared=self._spares(cohort))
+        self._first[row] = cohort.number
+        self._ask_second(row, cohort)
 
-    def _spares(self, cohort: _Cohort) -> bool:
-        """Whether a router stops the first vantage is a question about the router, so a busy one
-        answers for a sample."""
-        [model], context = cohort.models, self._context
-        address = model.opinion.address
-        is_dear = bool(model.opinion.trace.refusal and self._prober.learned_rate(address))
-        return model.record.is_undisputed and (
-            is_dear or context.spares_second_opinion(address, cohort.ways_in)
-        )
-
-    def _ask_second(self, row: int, cohort: _Cohort, *, is_spared: bool) -> None:
-        """For a spared prefix, the second vantage looks past the last hop. For a dark one it also
-        asks the hop before, since its path may end elsewhere and be no longer."""
+    def _ask_second(self, row: int, cohort: _Cohort) -> None:
         [model], precedents = cohort.models, self._block.precedents
         own, trace, address = model.opinion.view, model.opinion.trace, model.opinion.address
         if not (view := self._views.next([own.vantage], precedents.rivals.get(address))):
             return self._hand_over(row, self._begun(row, [model]))
-        if is_spared and trace.refusal:  # which no probe passes, so its second look must serve
-            self._is_spared[row] = True
-            return self._end(row, model, 0, view)
         other = precedents.counterparts.get((address, view.vantage))
         guess = (other.last_hop, cohort.lengths[view].longest or other.hop) if other else (None, 0)
-        is_spared = self._is_spared[row] = is_spared and other is not None
-        nearest = min(cohort.lengths[view].counts, default=guess[1])
-        if (key := (cohort, view, guess, is_spared and nearest)) not in self._known:
+        if (key := (cohort, view, guess)) not in self._known:
             hop = min(guess[1] + 1 if other else view.first_hop, constants.LONGEST_PATH)
             likely = [(guess[0] or address, 1.0)] if trace.refusal else None
             descent = Descent(view, "second", self._take_second, {hop: likely}, guess, twin=address)
             descent.wait_s = constants.DISCOVERY_S * trace.is_late()
             descent.look = constants.LONG_LOOK if cohort.is_beaten else 1
-            if is_spared:
-                descent.spared, descent.comes_down = nearest, not trace.arrival
             self._known[key] = descent
         self._descents.start(self._known[key], row, self._prefixes[row])
 
@@ -288,8 +226,8 @@ class Cohorts:
 
         self._tasks.spawn(inquire())
 
-    def _end(self, row: int, model: Model, side: int, rival: View | None = None) -> None:
-        self._block.follow(self._prefixes[row], model, self._times.item(row, side), rival)
+    def _end(self, row: int, model: Model, side: int) -> None:
+        self._block.follow(self._prefixes[row], model, self._times.item(row, side))
         self._count_end()
 
     def _count_end(self) -> None:

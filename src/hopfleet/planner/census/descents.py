@@ -71,7 +71,6 @@ class Descent:
     comes_down: bool = True
     pace: Pace | None = None
     look: int = 0  # hops past the router
-    spared: int = 0  # from this hop to that of the guess, none is asked
     after: Trace | None = None  # like each one's so far, by which the budget knows who may answer
 
     def odds(self, why: int, hop: int) -> Odds:
@@ -228,9 +227,8 @@ class Descents:
         descents = [self._descents[each] for each in ids.tolist()]
         starts = [(each.guess[1] or each.view.first_hop) * each.comes_down for each in descents]
         start, look = np.array(starts)[own], np.array([each.look for each in descents])[own]
-        spared = np.array([each.spared for each in descents])[own]
         top, is_reached = it["top"], it["sender"] == TARGET
-        asked = it["asked"] | _between(spared, start) * (spared > 0)
+        asked = it["asked"]
         last = np.where(is_reached, it["distance"] - 1, constants.LONGEST_PATH)  # for a router
 
         start = np.where((it["is_exact"] > 0) & (start > 0), last, np.minimum(start, last))
@@ -240,7 +238,7 @@ class Descents:
         is_furthest = asked >> top == 1  # so a loop may answer all the hops after it
         why = np.select([top == 0, is_furthest], [_DOWN, _UP], _PAST)
         hops = np.select([why == _DOWN, why == _UP], [down, past & -past], past)
-        hops[it["is_odd"] | (it["sender"] >= 0) | ((top > 0) & (top < spared))] = 0
+        hops[it["is_odd"] | (it["sender"] >= 0)] = 0
 
         goes = hops > 0
         paces = [each.pace or Pace(len(rows)) for each in descents]

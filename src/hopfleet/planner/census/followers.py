@@ -19,7 +19,7 @@ from hopfleet.planner.census.opinions import Opinion
 from hopfleet.planner.census.repeat import Repeat
 from hopfleet.planner.census.review import SIFTED_AT_ONCE
 from hopfleet.planner.census.second_looks import SecondLooks
-from hopfleet.planner.census.view import REFUSAL_S, View
+from hopfleet.planner.census.view import REFUSAL_S
 from hopfleet.planner.probing import Footprint
 from hopfleet.topology import outages
 
@@ -73,17 +73,16 @@ class Followers:
         self._state = np.full(len(prefixes), _LASTED, np.uint8)
         self._since = np.zeros(len(prefixes))
         self._is_long = np.zeros(len(prefixes), bool)  # the second look
-        self._models: list[tuple[Model, View | None]] = []
-        self._numbers: dict[tuple[Model, View | None], int] = {}
+        self._models: list[Model] = []
+        self._numbers: dict[Model, int] = {}
         self._is_looking = False
 
-    def add(self, prefix: int, model: Model, since: float, rival: View | None) -> None:
-        """A `rival` takes the second look at a refusal, which is then a second opinion too."""
-        row, key = bisect_left(self._prefixes, prefix), (model, rival)
-        if key not in self._numbers:
-            self._numbers[key] = len(self._models)
-            self._models.append(key)
-        self._model[row], self._since[row] = self._numbers[key], since
+    def add(self, prefix: int, model: Model, since: float) -> None:
+        row = bisect_left(self._prefixes, prefix)
+        if model not in self._numbers:
+            self._numbers[model] = len(self._models)
+            self._models.append(model)
+        self._model[row], self._since[row] = self._numbers[model], since
         if model.repeat.since is not None:
             self._state[row] = _YOUNG
             self._note(row, since)
@@ -96,7 +95,7 @@ class Followers:
         row = bisect_left(self._prefixes, prefix)
         repeat = None
         if self._state[row] != _LASTED:
-            repeat = self._models[self._model[row]][0].repeat
+            repeat = self._models[self._model[row]].repeat
             answer = repeat.answer._replace(flow=self._flow(prefix))
             repeat = replace(repeat, answer=answer, since=self._since.item(row))
         self._model[row], self._state[row] = NONE, _LASTED
@@ -115,7 +114,7 @@ class Followers:
                     break
 
     def _release_if_doubtful(self, row: int) -> bool:
-        model, prefix = self._models[self._model[row]][0], self._prefixes[row]
+        model, prefix = self._models[self._model[row]], self._prefixes[row]
         if not model.opinion.trace.is_open():
             return False
         view, trace = model.begun(prefix, self._since.item(row))
@@ -131,7 +130,7 @@ class Followers:
         return steady_flow(self._context.flows.address(prefix))
 
     def _note(self, row: int, since: float | None) -> None:
-        prefix, repeat = self._prefixes[row], self._models[self._model[row]][0].repeat
+        prefix, repeat = self._prefixes[row], self._models[self._model[row]].repeat
         answer = self._flow(prefix), *repeat.answer[1:]
         self._prober.note("repeats", prefix, repeat.ending, repeat.last_hop, *answer, since)
 
@@ -141,20 +140,19 @@ class Followers:
             is_due = (self._state == _YOUNG) & outages.has_lasted(self._since, self._prober.now)
             self._state[rows := np.flatnonzero(is_due)] = _ASKED
             for row, number in zip(rows.tolist(), self._model[rows].tolist(), strict=True):
-                prefix, (model, rival) = self._prefixes[row], self._models[number]
+                prefix, model = self._prefixes[row], self._models[number]
                 if model.opinion.view.is_shunned and model.opinion.trace.is_open():
                     self._owner.retrace(prefix, [])  # in place of its second look
                     continue
                 key = number, self._second_looks.spares(prefix, model.repeat)
                 if key not in known:
-                    known[key] = self._second_look(model, rival, is_spared=key[1])
+                    known[key] = self._second_look(model, is_spared=key[1])
                 self._descents.start(known[key], row, prefix)
             await self._prober.sleep(POLL_S)
         self._is_looking = False
 
-    def _second_look(self, model: Model, rival: View | None, *, is_spared: bool) -> Descent:
+    def _second_look(self, model: Model, *, is_spared: bool) -> Descent:
         (view, trace, _, _), (_, hop, responder) = model.opinion, model.repeat.answer
-        hop = min(max(hop, rival.first_hop), constants.LONGEST_PATH) if rival else hop
         asks: dict[int, Footprint] = {}
         if model.repeat.is_silence:
             model.late_hops = model.late_hops or view.silent_hops(trace)
@@ -164,14 +162,12 @@ class Followers:
             asks[hop] = [(responder, 1.0)]
         wait_s = constants.LATE_REPLY_S if trace.arrival else REFUSAL_S
         kind, after = ("again", trace) if model.repeat.is_silence else ("repeat", None)
-        return Descent(
-            rival or view, kind, self._take, asks, wait_s=wait_s, comes_down=False, after=after
-        )
+        return Descent(view, kind, self._take, asks, wait_s=wait_s, comes_down=False, after=after)
 
     def _take(self, descent: Descent, row: int, sight: Sight | None, sent: float) -> None:
         if self._state[row] != _ASKED:
             return
-        model, rival = self._models[self._model[row]]
+        model = self._models[self._model[row]]
         own, record, now = model.sight, model.record, self._prober.now
         if not sight:
             holds = False
@@ -180,22 +176,19 @@ class Followers:
             holds = sight[:2] == router and sight.sender in (NONE, own.sender)
         else:
             record.count_refusal(now, was_lost=sight == Sight())
-            other = self._prober.addresses[sight.sender] if rival and sight.sender >= 0 else None
-            holds = sight.sender == own.sender or other in record.counterparts
+            holds = sight.sender == own.sender
         if not holds:
-            return self._release(descent, row, model, rival)
+            return self._release(descent, row, model)
         if model.repeat.is_silence:
             record.count_retry(now, recovered=False)
             self._is_long[row] = len(descent.first) >= constants.LONG_LOOK
         self._state[row] = _LASTED
         self._note(row, None)
 
-    def _release(self, descent: Descent, row: int, model: Model, rival: View | None) -> None:
+    def _release(self, descent: Descent, row: int, model: Model) -> None:
         """Its second look has drawn other replies than its first."""
         prefix, late, top = self._prefixes[row], self._descents.trace(), model.sight.top
         view, trace = own = model.begun(prefix, self._since.item(row))
-        if rival:
-            return self._owner.retrace(prefix, [own, (rival, late)] if late else [own])
         if late and model.repeat.is_silence:
             is_on_way = top not in descent.first or late.routers.get(top) == trace.routers[top]
             if is_on_way and (late.top > top or late.refusal or late.arrival):

@@ -88,13 +88,11 @@ class Inquiry:
                 near = (each for each in self.opinions if each.network == first.network)
                 self._context.looped[first.address].update(*(each.trace.looped for each in near))
             return
-        record.counterparts |= {it.address for it in self.opinions[1:] if is_usual(first, it)}
-        if not verdict:
+        if not verdict or (
+            verdict.address != first.address
+            and (not is_usual(first, verdict) or await self._views.is_blind(first))
+        ):
             record.is_refuted = True
-        elif verdict.address != first.address:
-            record.rivals[verdict.address] = verdict.end
-            if not is_usual(first, verdict) or await self._views.is_blind(first):
-                record.is_refuted = True
 
     async def canvass(self) -> Opinion | End:
         """Like `run`, but it goes on to further vantages while all are stopped on their way."""

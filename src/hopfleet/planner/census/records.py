@@ -7,7 +7,6 @@ from dataclasses import dataclass, field
 from hopfleet.core.addresses import Address
 from hopfleet.core.tasks import Task, Turnstile
 from hopfleet.planner import constants
-from hopfleet.topology.ends import End
 
 
 @dataclass(slots=True)
@@ -25,21 +24,13 @@ class RouterRecord:
     has_host: bool = False  # a destination's own quote has put it right behind
     is_next_to_hosts: bool = False  # and has stayed there when it was asked again
     seems_at_host: bool = False  # or a destination's answer, where something may hide routers
-    leads_to_hosts: bool = False  # however many silent routers lie between
-    rivals: dict[Address, End] = field(default_factory=dict)  # other vantages' ends that have won
     is_refuted: bool = False  # another vantage has got further toward one of its prefixes
-    counterparts: set[Address] = field(default_factory=set)  # other vantages' ends, no further
     refusals: int = 0
     lost_refusals: int = 0  # of those, that a probe had found silent
     has_late_look: bool = False  # a long one, an outage after the end that it was for
     quotes: bool = False  # a hop limit of 1 in its Time Exceeded, where some always quote 0
     is_passed: Task[bool] | None = None  # on the way to other blocks
     is_on_every_way: Task[bool] | None = None
-
-    @property
-    def is_undisputed(self) -> bool:
-        """Or a target that answers can show its rivals to be its own addresses."""
-        return not self.is_refuted and (self.leads_to_hosts or not self.rivals)
 
     @property
     def has_refused(self) -> bool:

@@ -572,7 +572,6 @@ class View:
         record.end_hops[end.hop] += 1
         record.has_host |= trace.is_at_target() and trace.is_quoted()
         record.seems_at_host |= trace.is_at_target() and not trace.is_rewritten()
-        record.leads_to_hosts |= trace.arrival is not None
         record.quotes |= end.hop == trace.top and end.hop not in trace.zeroes
         if trace.refusal:
             record.count_refusal(self._prober.now, was_lost=trace.has_lost_refusal())
