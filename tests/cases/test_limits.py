@@ -2,6 +2,8 @@
 
 from itertools import product
 
+import pytest
+
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Fragments
 from tests.cases.shapes import SEEDS, seeded_shapes, shapes
@@ -28,10 +30,21 @@ def test_a_tight_limit_is_kept_once_it_has_shown(play):
         assert not play(drawing, previous_map=cold.run.map_dir).score.load.overruns
 
 
+def tight_core(routers, seed):
+    drawing = Drawing(seed=seed).sites("core agg# edge#", 30, targets=3)
+    return drawing.set(routers, rate=10, burst=1)
+
+
+def few_unreachables(sites, seed):
+    drawing = Drawing(seed=seed)
+    for fates in sites:
+        drawing.sites("core agg# edge#", 6, targets=20, fates=fates)
+    return drawing.set("edge#", unreachable_rate=1)
+
+
 @seeded_shapes(whole_path="core agg# edge#", also_upstream="up# core agg#")
 def test_unlisted_core_is_tight(judge, shape, seed):
-    drawing = Drawing(seed=seed).sites("core agg# edge#", 30, targets=3)
-    judge(drawing.set(shape, rate=10, burst=1))
+    judge(tight_core(shape, seed))
 
 
 @seeded_shapes(
@@ -39,10 +52,17 @@ def test_unlisted_core_is_tight(judge, shape, seed):
     mixed=[[Fate.UNREACHABLE, Fate.NO_ROUTE], [Fate.NO_ROUTE, Fate.DARK]],
 )
 def test_unreachables_have_a_limit_of_their_own(judge, shape, seed):
-    drawing = Drawing(seed=seed)
-    for fates in shape:
-        drawing.sites("core agg# edge#", 6, targets=20, fates=fates)
-    judge(drawing.set("edge#", unreachable_rate=1))
+    judge(few_unreachables(shape, seed))
+
+
+@known_issue("Unlisted tight routers")
+@pytest.mark.parametrize(
+    ("draw", "which"),
+    [(tight_core, "core agg# edge#"), (few_unreachables, [[Fate.UNREACHABLE], [Fate.NO_ROUTE]])],
+)
+def test_no_unlisted_limit_is_overdrawn(play, draw, which):
+    for seed in range(SEEDS):
+        assert not len(play(draw(which, seed)).run.counters.overruns)
 
 
 @shapes(at_the_core="core spare", at_a_site="agg0 spare")
