@@ -174,19 +174,20 @@ def name_generation(tmp_path, machines, name):
     """Each is a machine and its replica's name, such as "nc"."""
     for (machine, replica), is_named in product(machines, (False, True)):
         disk = Disk(tmp_path / machine / replica / "store")
-        asyncio.run(disk.remember(Marks(names=frozenset({name}), is_named=is_named)))
+        asyncio.run(disk.remember(Marks(names=frozenset({name}), is_named=is_named, founded=name)))
 
 
 def restore_generation(tmp_path, machines, name):
+    """From a backup of a fleet that has run on the machines a, b and c."""
     for machine, replica in machines:
         shutil.rmtree(tmp_path / machine, ignore_errors=True)
         name_generation(tmp_path, [machine + replica], name)
-        mark_restored(tmp_path / machine / replica / "store")
+        disk = Disk(store := tmp_path / machine / replica / "store")
+        asyncio.run(disk.remember(Marks(addresses=frozenset(f"{each}:7400" for each in "abc"))))
+        mark_restored(store)
 
 
-@pytest.mark.parametrize(
-    "backup", [2, pytest.param(1, marks=known_issue("Removed replicas after a second restore"))]
-)
+@pytest.mark.parametrize("backup", [2, 1])
 def test_removed_replicas_retire_whichever_backup_is_restored(start, tmp_path, backup):
     restore_generation(tmp_path, ["aa", "bb", "cc"], 1)
     assert start(a="abc", b="abc", c="abc") == [RUNS] * 3
@@ -195,7 +196,15 @@ def test_removed_replicas_retire_whichever_backup_is_restored(start, tmp_path, b
     assert start(late="a", a="a", b="abc", c="abc") == [RUNS, STOPS, STOPS]
 
 
-@known_issue("A restore forgets a replacement")
+def test_a_machine_from_an_earlier_restore_retires_nobody(start, tmp_path):
+    restore_generation(tmp_path, ["aa", "bb", "cc"], 1)
+    assert start(a="a") == [RUNS]
+    name_generation(tmp_path, ["aa"], 2)
+    assert start(b="abc", c="abc") == [RUNS] * 2
+    name_generation(tmp_path, ["bb", "cc"], 3)
+    assert start(a="a", b="abc", c="abc")[1:] == [RUNS] * 2
+
+
 def test_a_replaced_machine_with_an_empty_disk_stays_out_after_a_restore(start, founded, tmp_path):
     fleet = dict.fromkeys("abn", "abc")
     start(moved="ab", **fleet)

@@ -4,6 +4,7 @@ import asyncio
 import errno
 import os
 import time
+from itertools import product
 
 import pytest
 
@@ -263,3 +264,23 @@ async def test_nor_do_its_higher_numbers_prune_ours(tmp_path, cluster, size, wip
         cluster.wipe(index)
     await asyncio.wait_for((await cluster.start(0, *wiped)).settle(), 60)
     assert await map_text(cluster.client(), 1) == "ours"
+
+
+async def test_the_last_restore_ends_all_others_whatever_its_backup(cluster):
+    async def restored(backup):
+        for index in range(3) if backup else ():
+            cluster.restore(index, backup)
+            disk.mark_restored(cluster.directory(index))
+        await (await cluster.start()).settle()
+        await asyncio.sleep(10)
+        line.append((await cluster.client().highest()).descent)
+        cluster.stop()
+        return cluster.back_up(0)
+
+    line = []
+    first = await restored(None)
+    third = await restored(await restored(first))
+    await restored(first)
+    await restored(third)
+    for (n, one), (m, other) in product(enumerate(line), repeat=2):
+        assert one.is_ended_by(other) == (n < m)

@@ -54,11 +54,12 @@ class Greeting(msgspec.Struct, frozen=True):
         return other.basis is Basis.ADMITTED and is_alike and is_ours
 
     def is_outlived_by(self, other: "Greeting") -> bool:
-        """The other comes from a restore of this one's generation, which has left this one out."""
+        """The other comes from a later restore of the same fleet, which has left this one out."""
         ours, theirs = self.generation, other.generation
         is_founding = other.basis is Basis.ADMITTED or len(other.replicas) == 1
         is_dropped = is_founding and theirs.is_restored and self.name not in other.replicas
-        return bool(ours.names & theirs.former) and (is_dropped or ours.is_other_than(theirs.names))
+        is_apart = is_dropped or (theirs.is_named and ours.is_other_than(theirs.names))
+        return is_apart and ours.descent.is_ended_by(theirs.descent)
 
     def lists(self, name: str, address: str) -> bool:
         return any((each.name, each.address) == (name, address) for each in self.listed)

@@ -16,7 +16,7 @@ from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.state import Phase, Round, State
 from hopfleet.core.history import Memory, last_editions
 from hopfleet.maps.manifest import Manifest, read_manifest
-from hopfleet.store import Highest, Lost, NotKept, Store
+from hopfleet.store import Descent, Highest, Lost, NotKept, Store
 
 SCHEDULE_S = 5.0  # to read it again; a job may have to wait for the replica with its last copy
 EPOCHS_LOST = 1_000  # a round takes one for each start of a shard
@@ -35,7 +35,7 @@ async def fence_loaders(store: Store, epoch: int, used: int = 0) -> None:
 async def squared(state: State, store: Store, config: Config) -> State:
     highest, before = await store.highest(), state.duty
     state = replace(state, used=max(state.used, highest.used))
-    state = replace(state, outlived=tuple(sorted(highest.outlived)))
+    state = replace(state, descent=highest.descent if highest.descent.ancestors else Descent())
     used, ended = state.latest_round, state.last_published
     if highest.round and (state.unchecked or not used) and config.only_round is None:
         # These disks may be a backup, while agents hold results of the epochs that followed it.

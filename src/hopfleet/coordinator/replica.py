@@ -164,7 +164,9 @@ class _Replica:
         if self._config.source:  # `hopfleet map` has one list for all, and checks it itself
             storing = asyncio.to_thread(store_list, self._config, self._name)
             accepting = self._growth.accept(self._store.count_with)
-            await together([accepting, self._grow(), storing, self._roster.run(), self._stay()])
+            noting = self._view.store.add_address(self._me.address)
+            greeting = self._roster.run()
+            await together([accepting, self._grow(), storing, noting, greeting, self._stay()])
 
     async def _stay(self) -> None:
         self._dismissal = await self._roster.until_dismissed(lambda: self._store.generation)
@@ -278,11 +280,8 @@ class _Replica:
     async def _is_record_ours(self) -> bool:
         """One that a restore has left out may reach the new control store before it is told."""
         with suppress(Unavailable):
-            state, ours = (
-                decode_state(await self._view.mirror.get(STATE_KEY)),
-                self._roster.own.generation,
-            )
-            return not (state and ours.names and ours.names.issubset(state.outlived))
+            state = decode_state(await self._view.mirror.get(STATE_KEY))
+            return not (state and self._roster.own.generation.descent.is_ended_by(state.descent))
         return False
 
     async def _most_share_control(self) -> bool:

@@ -33,7 +33,7 @@ from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.net import Client, Network, Peer, RpcError, Server, split_address
 from hopfleet.net.authority import check_etcd_host
 from hopfleet.store.backups import copy_store
-from hopfleet.store.disk import mark_restored
+from hopfleet.store.disk import mark_restored, read_marks
 from hopfleet.store.marks import Marks
 from hopfleet.store.quorum import NEWCOMERS
 from hopfleet.store.transfer import together
@@ -255,8 +255,10 @@ def _claim_home(config: Config, own: Greeting, heard: Collection[Greeting]) -> N
     """The time puts it after claims that none of these replicas has heard of."""
     name, address = own.name, config.replica(own.name).address
     last = max(each.homes.get(name, Home(0, "")) for each in (own, *heard))
-    turn, earlier = max(last.turn + 1, time.time_ns()), sorted({*last.earlier, last.address} - {""})
-    home = last if last.address == address else Home(turn, address, tuple(earlier))
+    turn, earlier = max(last.turn + 1, time.time_ns()), {*last.earlier, last.address} - {""}
+    with suppress(OSError):  # a restore leaves no homes, so the store keeps their addresses
+        earlier |= read_marks(config.store_dir(name)).addresses - {address}
+    home = last if last.address == address else Home(turn, address, tuple(sorted(earlier)))
     if home != own.homes.get(name):
         stored_set.store_homes(config, name, own.homes | {name: home})
 

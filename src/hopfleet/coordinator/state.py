@@ -23,7 +23,7 @@ from hopfleet.core.history import History, Kept
 from hopfleet.core.job import Schedule
 from hopfleet.maps.manifest import Manifest, latest_of
 from hopfleet.net import Unavailable
-from hopfleet.store import Pause
+from hopfleet.store import Descent, Pause
 
 STATE_KEY = "state/1"  # with the version of the format
 TALLIES_KEY = "tallies/1"  # apart, since every shard keeps reading the state
@@ -104,7 +104,7 @@ class State(msgspec.Struct, frozen=True):
     forgotten: tuple[int, ...] = ()  # those that only agents know: the disks have gone back
     kept: tuple[Kept, ...] = ()  # blocks that only agents know
     used: int = 0  # the number of the last round that agents know, which may be gone
-    outlived: tuple[int, ...] = ()  # names of the generation that a restore has ended
+    descent: Descent = Descent()  # of its leader's generation, if a restore began that
     problem: str | None = None  # why the last round that was due did not start
     schedule: Schedule | None = None  # from the inputs in force; it overrules the replica's own
     stands_by: bool = False  # for live traces, even before the first round

@@ -8,12 +8,13 @@ from hopfleet.store.batches import Batches
 from hopfleet.store.client import Highest, ShardLog, Store
 from hopfleet.store.errors import Corrupt, Fenced, Lost, NotKept, Sealed
 from hopfleet.store.kept import KeptMaps
-from hopfleet.store.marks import Pause
+from hopfleet.store.marks import Descent, Pause
 from hopfleet.store.server import StoreServer
 
 __all__ = [
     "Batches",
     "Corrupt",
+    "Descent",
     "Fenced",
     "Highest",
     "KeptMaps",

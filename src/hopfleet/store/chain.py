@@ -35,7 +35,7 @@ class Chain:
     async def restored_as(self) -> frozenset[int]:
         """The names of the fleet's generation, if a restore has begun that."""
         marks = merged((await self._replicas.merge(Marks())).values())
-        return marks.names if marks.outlived else frozenset()
+        return marks.names if marks.descent.ancestors else frozenset()
 
     async def take_over(self) -> list[bytes]:
         """Move to a new link, which `begin` must follow. Return the last snapshot and the records

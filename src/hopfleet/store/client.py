@@ -22,7 +22,7 @@ from hopfleet.store.chain import Chain
 from hopfleet.store.errors import PASSING, Corrupt, Lost, NotKept, raise_if_unwritable
 from hopfleet.store.jobs import read_job, write_job
 from hopfleet.store.logs import Logs, Writer
-from hopfleet.store.marks import DRAFT, JOB, MAP, Bundle, Log, Marks, Pause, Term
+from hopfleet.store.marks import DRAFT, JOB, MAP, Bundle, Descent, Log, Marks, Pause, Term
 from hopfleet.store.protocol import (
     CALL_S,
     INSTALL_S,
@@ -53,7 +53,7 @@ class Highest(NamedTuple):
     pause: Pause = Pause()
     editions: tuple[int, ...] = ()
     used: int = 0
-    outlived: frozenset[int] = frozenset()
+    descent: Descent = Descent()
 
 
 class ShardLog:
@@ -163,6 +163,9 @@ class Store:
     async def add_editions(self, editions: Collection[int]) -> None:
         await self._merge(Marks(editions=last_editions(editions)))
 
+    async def add_address(self, address: str) -> None:
+        await self._merge(Marks(addresses=frozenset({address})))
+
     async def skip_to_epoch(self, epoch: int) -> None:
         await self._merge(Marks(epoch=epoch))
 
@@ -269,7 +272,7 @@ class Store:
             pause=marks.pause,
             editions=marks.editions,
             used=marks.used,
-            outlived=marks.outlived,
+            descent=marks.descent,
         )
 
     async def incarnations(self) -> dict[int, int]:

@@ -82,6 +82,24 @@ class Pause(NamedTuple):
     run: str = ""  # a pause of one `hopfleet map` does not hold the next
 
 
+class Descent(msgspec.Struct, frozen=True):
+    """A generation's place among those of its fleet. They make a tree, since any backup may be
+    restored at any time, and the fleet is the one that was founded last."""
+
+    names: tuple[int, ...] = ()  # none until it is founded
+    ancestors: tuple[int, ...] = ()  # their names; none unless a restore began it
+    founded: int = 0
+
+    def is_kin_of(self, other: "Descent") -> bool:
+        return not {*self.names, *self.ancestors}.isdisjoint(other.names + other.ancestors)
+
+    def is_ended_by(self, other: "Descent") -> bool:
+        if not (self.names and other.ancestors) or {*self.names} & {*other.names}:
+            return False
+        is_later = not other.names or other.founded > self.founded
+        return bool({*self.names} & {*other.ancestors}) or (is_later and self.is_kin_of(other))
+
+
 class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Facts that only advance, so that copies can be merged in any order, any number of times."""
 
@@ -108,6 +126,9 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     is_named: bool = False  # a majority has had them, so any two such sets of a generation meet
     former: frozenset[int] = frozenset()  # the names in the backup that it was restored from
     backups: frozenset[int] = frozenset()  # that backup's checksum
+    elders: frozenset[int] = frozenset()  # the names of the generations before the backup's
+    founded: int = 0  # Unix time in ns at which a restore began it, but after any that it knew
+    addresses: frozenset[str] = frozenset()  # at which its replicas have run, in any generation
     # These two belong to a call, and are not kept.
     meant_for: frozenset[int] = frozenset()  # the names that the caller knows, if any
     sender: int = 0  # the caller's place among the replicas, if it is one
@@ -134,6 +155,9 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
             is_named=self.is_named or other.is_named,
             former=self.former | other.former,
             backups=self.backups | other.backups,
+            elders=self.elders | other.elders,
+            founded=max(self.founded, other.founded),
+            addresses=self.addresses | other.addresses,
         )
         for marks in self, other:
             for log, term in marks.fences.items():
@@ -149,7 +173,12 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     @property
     def generation(self) -> "Marks":
         return Marks(
-            names=self.names, is_named=self.is_named, former=self.former, backups=self.backups
+            names=self.names,
+            is_named=self.is_named,
+            former=self.former,
+            backups=self.backups,
+            elders=self.elders,
+            founded=self.founded,
         )
 
     @property
@@ -158,9 +187,9 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
         return bool(self.backups) and not self.is_named
 
     @property
-    def outlived(self) -> frozenset[int]:
-        """The names of the generation before, if a restore has begun this one."""
-        return self.former - self.names
+    def descent(self) -> Descent:
+        ancestors = (self.former | self.elders) - self.names
+        return Descent(tuple(sorted(self.names)), tuple(sorted(ancestors)), self.founded)
 
     def restored(self, checksum: int) -> "Marks":
         return replace(
@@ -169,12 +198,14 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
             is_named=False,
             former=self.names,
             backups=frozenset({checksum}),
+            elders=self.elders | self.former,
         )
 
     @property
     def legacy(self) -> "Marks":
         """What a restore keeps of the data that it replaces."""
-        return Marks(access=self.access, used=max([self.used, *self.maps]))
+        used = max([self.used, *self.maps])
+        return Marks(access=self.access, used=used, founded=self.founded, addresses=self.addresses)
 
     def is_other_than(self, names: frozenset[int]) -> bool:
         """Whether those are known to be another generation's."""

@@ -5,6 +5,7 @@ import itertools
 import logging
 import secrets
 import shutil
+import time
 from asyncio import to_thread
 from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
 from contextlib import closing, suppress
@@ -196,7 +197,8 @@ class StoreServer:
         return Holdings(
             serving=self.serving and is_durable and not is_wary,
             incarnations=disk.marks.incarnations,
-            marks=disk.marks,
+            # An earlier restore of the same backup would take the new names for its own.
+            marks=replace(disk.marks, names=frozenset(), founded=0) if is_wary else disk.marks,
             # Copied, since later records would belong with later marks.
             segments={name: Held(held.end, set(held.missing)) for name, held in disk.held.items()},
             bundles={each for each in disk.shelf.bundles() if each.kind != DRAFT},
@@ -297,7 +299,10 @@ class StoreServer:
         # By chance, so that disks which all come from a backup do not repeat the lost numbers.
         incarnation = disk.marks.incarnations.get(self._index, 0) + 1 + secrets.randbits(24)
         names = disk.marks.names or frozenset({secrets.randbits(63)})
-        await disk.remember(Marks(incarnations={self._index: incarnation}, names=names))
+        drawn = Marks(incarnations={self._index: incarnation}, names=names)
+        if disk.marks.is_restored and not disk.marks.names:
+            drawn = replace(drawn, founded=max(time.time_ns(), disk.marks.founded + 1))
+        await disk.remember(drawn)
         heard = await compare(heeds_all=True)
         if 2 * sum(names <= each.marks.names for each in heard.values()) > len(self._addresses):
             await disk.remember(Marks(names=names, is_named=True))
