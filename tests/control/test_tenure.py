@@ -240,9 +240,6 @@ async def test_a_second_server_or_a_foreign_file_is_refused(world):
     await world.hold("a")
     with pytest.raises(InputError, match="locked"):
         await serve(world.path)
-    (junk := world.path.with_name("junk")).write_bytes(b"junk" * 100)
-    with pytest.raises(InputError, match="not a database"):
-        await serve(junk)
     with contextlib.closing(sqlite3.connect(newer := world.path.with_name("newer"))) as database:
         database.execute("PRAGMA user_version = 99")
     with pytest.raises(InputError, match="another release"):

@@ -1,8 +1,10 @@
 """The control store for one machine: an SQLite file that one process owns and serves."""
 
 import asyncio
+import logging
 import secrets
 import sqlite3
+import zlib
 from pathlib import Path
 from typing import cast
 
@@ -15,6 +17,16 @@ from hopfleet.net import Client, Method, Network, Server, Unavailable
 
 FORMAT_VERSION = 1
 MAX_LISTING_BYTES = 64 << 20
+_CHECKSUMS = 1 << 31
+# Errors that say nothing against the file.
+_HINDRANCES = (
+    sqlite3.SQLITE_BUSY,
+    sqlite3.SQLITE_FULL,
+    sqlite3.SQLITE_IOERR,
+    sqlite3.SQLITE_CANTOPEN,
+)
+
+log = logging.getLogger(__name__)
 
 
 class Swap(msgspec.Struct):
@@ -56,7 +68,13 @@ async def serve(path: Path, network: Network, address: str, *, fleet_stopped: bo
     which no role is taken without a wait. `fleet_stopped` saves that wait by vouching that
     nothing is running which holds a tenure or a lease.
     """
-    database = _Database(path)
+    try:
+        database = _Database(path)
+    except _Damaged as error:
+        log.error("%s. It is made anew, which loses nothing.", error)
+        path.with_name(f"{path.name}-wal").unlink(missing_ok=True)
+        path.replace(path.with_suffix(".damaged"))
+        database = _Database(path)
     server = Server(network)
     try:
         if not fleet_stopped:
@@ -71,22 +89,41 @@ async def serve(path: Path, network: Network, address: str, *, fleet_stopped: bo
         database.close()
 
 
+class _Damaged(InputError):
+    pass
+
+
+def _checksum(entries: Values) -> int:
+    rows = (f"{key}\0".encode() + value for key, value in entries.items() if value is not None)
+    return sum(map(zlib.crc32, rows)) % _CHECKSUMS
+
+
 class _Database:
+    """SQLite checks no contents. So the header's `application_id` holds a checksum of the rows."""
+
     def __init__(self, path: Path) -> None:
         path.parent.mkdir(parents=True, exist_ok=True)
         self._sql = sql = sqlite3.connect(path, timeout=1)
+        is_foreign = False
         try:
             sql.execute("PRAGMA locking_mode = EXCLUSIVE")
             sql.execute("PRAGMA journal_mode = WAL")
             sql.execute("PRAGMA synchronous = FULL")
             (version,) = sql.execute("PRAGMA user_version").fetchone()
-            if version not in (0, FORMAT_VERSION):
-                raise sqlite3.DatabaseError(f"format {version} is from another release")
-            sql.execute("CREATE TABLE IF NOT EXISTS entries (key TEXT PRIMARY KEY, value BLOB)")
+            (stored,) = sql.execute("PRAGMA application_id").fetchone()
+            if not (is_foreign := version not in (0, FORMAT_VERSION)):
+                sql.execute("CREATE TABLE IF NOT EXISTS entries (key TEXT PRIMARY KEY, value BLOB)")
+            self._checksum = (FORMAT_VERSION + _checksum(self.get_all(""))) % _CHECKSUMS
+            (verdict,) = sql.execute("PRAGMA integrity_check").fetchone()
+            if verdict != "ok" or ((stored or is_foreign) and stored != self._checksum):
+                raise ValueError("its rows fail their checks")
             sql.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
-        except sqlite3.DatabaseError as error:
+        except (sqlite3.DatabaseError, TypeError, ValueError) as error:
             sql.close()
-            raise InputError(f"{path}: {error}") from None
+            if is_foreign:
+                raise InputError(f"{path}: format {version} is from another release") from None
+            is_hindered = getattr(error, "sqlite_errorcode", 0) & 0xFF in _HINDRANCES
+            raise (InputError if is_hindered else _Damaged)(f"{path}: {error}") from None
 
     def get(self, key: str) -> list[bytes]:
         rows = self._sql.execute("SELECT value FROM entries WHERE key = ?", (key,))
@@ -99,6 +136,8 @@ class _Database:
     def swap(self, expect: Values, write: Values) -> bool:
         if any(self.get(key) != ([] if old is None else [old]) for key, old in expect.items()):
             return False
+        replaced = {key: value for key in write for value in self.get(key)}
+        checksum = (self._checksum - _checksum(replaced) + _checksum(write)) % _CHECKSUMS
         try:
             with self._sql:
                 for key, value in write.items():
@@ -106,8 +145,11 @@ class _Database:
                         self._sql.execute("DELETE FROM entries WHERE key = ?", (key,))
                     else:
                         self._sql.execute("REPLACE INTO entries VALUES (?, ?)", (key, value))
+                if checksum != self._checksum:
+                    self._sql.execute(f"PRAGMA application_id = {checksum}")
         except sqlite3.OperationalError as error:  # such as a full disk
             raise Unavailable(f"the control store cannot write: {error}") from None
+        self._checksum = checksum
         return True
 
     def close(self) -> None:
