@@ -20,6 +20,7 @@ from hopfleet.coordinator.state import STATE_KEY
 from hopfleet.net import TlsNetwork, wire
 from hopfleet.planner.survey import Survey
 from hopfleet.shard.dispatcher import Dispatcher
+from hopfleet.shard.identifier import Identifier
 from hopfleet.shard.keeper import Keeper
 
 SLOW_START_S = 10
@@ -166,6 +167,18 @@ def planners_always_crash():
         raise IndexError
 
     Survey.run = crash
+
+
+def keepers_always_crash():
+    Keeper.book = _crash
+
+
+def identifiers_always_crash():
+    Identifier.weigh = _crash
+
+
+def _crash(*_):
+    raise IndexError
 
 
 def is_a_later_release():

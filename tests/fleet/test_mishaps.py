@@ -71,8 +71,9 @@ def test_results_that_a_shard_failed_to_take_are_not_confirmed_unwritten(site):
     assert_receipts_are_in(site, site.directory / "map")
 
 
-def test_a_round_ends_although_its_planners_always_crash(site):
-    fleet = flawed(site, "a", "planners_always_crash")
+@pytest.mark.parametrize("who", ["planners", "keepers", "identifiers"])
+def test_a_round_ends_although_its_planners_always_crash(site, who):
+    fleet = flawed(site, "a", f"{who}_always_crash")
     fleet.round("start", "--wait")
     assert fleet.client.manifest().missing.targets.keys() == {"abandoned"}
 

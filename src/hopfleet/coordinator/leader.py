@@ -166,13 +166,16 @@ class Leader:
                 await self._change(self._view.tallies.entered)
 
     async def _heed_shards(self) -> NoReturn:
-        """One that finds the job or a saved record lost on every replica sets the round aside."""
+        """One that finds the job or a saved record lost on every replica sets the round aside.
+        A keeper that keeps crashing seals it."""
         while True:
             await asyncio.sleep(TALLY_S)
             if self._state.phase is Phase.PROBING:
                 number = self._state.latest_round
-                if (await self._store.highest()).unbuilt == number:
+                if (highest := await self._store.highest()).unbuilt == number:
                     await self._give_up(number, Lost("some of it is lost on every replica"))
+                elif highest.sealed:
+                    await self._change(partial(_finished, highest.round))
 
     async def _vouch(self) -> NoReturn:
         """Whichever replicas restart while this one runs, the record is no old copy."""

@@ -11,6 +11,7 @@ import signal
 import socket
 import threading
 import time
+import traceback
 from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
 from functools import partial
@@ -240,23 +241,29 @@ class Helper(Generic[T, R]):
             self.pid = fork(name, partial(_help, theirs, function), keep=(theirs.fileno(),))
 
     async def call(self, argument: T) -> R:
-        """One at a time. Raise Died if the helper dies or freezes."""
+        """One at a time. Raise Died if the helper dies or freezes, and RuntimeError for a bug."""
         self._streams = self._streams or await asyncio.open_connection(sock=self._line)
         reader, writer = self._streams
         writer.write(pickle.dumps(argument))
         read = partial(_unless_frozen, self._name, self.pid)
         try:
             size = int.from_bytes(await read(partial(reader.readexactly, _SIZE_BYTES)))
-            answer: R = pickle.loads(await read(partial(reader.readexactly, size)))
+            answer: R | RuntimeError = pickle.loads(await read(partial(reader.readexactly, size)))
         except (EOFError, ConnectionError):
             raise Died(f"{self._name} died") from None
+        if isinstance(answer, RuntimeError):
+            raise answer
         return answer
 
 
 def _help(line: socket.socket, function: Callable[[T], R]) -> None:
     with line.makefile("rb") as orders, suppress(EOFError, ConnectionError):
         while True:
-            answer = pickle.dumps(function(pickle.load(orders)))
+            order = pickle.load(orders)
+            try:
+                answer = pickle.dumps(function(order))
+            except Exception:
+                answer = pickle.dumps(RuntimeError(traceback.format_exc()))
             line.sendall(len(answer).to_bytes(_SIZE_BYTES) + answer)
 
 

@@ -49,7 +49,7 @@ from hopfleet.shard.identifier import needs_new_identifier
 from hopfleet.shard.keeper import FOLLOWED, RESOLVE_S, Keeper
 from hopfleet.shard.reports import Advice
 from hopfleet.shard.shard import REPORT_S, TICK_S, Shard
-from hopfleet.store import Fenced, Lost
+from hopfleet.store import Fenced, Lost, ShardLog
 
 # Between the starts of two batches. Reading costs by the batch, so a long round saves less often.
 LEAST_SAVE_S, MOST_SAVE_S, SAVE_SHARE = 0.2, 0.6, 0.001  # of the process's age
@@ -120,6 +120,7 @@ class _Role:
 
     async def note_crash(self, error: Exception) -> None:
         """For its successors."""
+        raise NotImplementedError
 
     async def run(self) -> None:
         # Listening waits until the planner is ready, or hundreds of agents' handshakes would
@@ -221,13 +222,25 @@ class _KeeperRole(_Role):
             if self.mandate.state.phase is Phase.SEALED:  # no map has the round's limits yet
                 saved = (await self.store.read(duty.round % STANDBY)).only(["identities", "limits"])
         else:
-            # An empty log after the shards' own keeps the epoch if the control store is lost.
-            await self.store.take_over(duty.round, max(self.place, duty.shards), epoch)
+            await self._take_log()
             self._batches = self.store.follow(duty.round)
             saved = (await anext(self._batches)).only(FOLLOWED)
         mark = 2 * epoch + bool(self.place)  # no other keeper of the round has it
         self.planner = Keeper(self.job, mark, monotonic(), saved, previous, bool(claiming))
         return [self._stand_by(claiming) if claiming else self._serve()]
+
+    async def _take_log(self) -> ShardLog:
+        """It follows the shards' own, and keeps the epoch if the control store is lost."""
+        index = max(self.place, self.duty.shards)
+        return await self.store.take_over(self.duty.round, index, self.mandate.tenure.epoch)
+
+    async def note_crash(self, error: Exception) -> None:
+        own, saved = await self._take_log(), await self.store.read(self.duty.round)
+        job = await self._load_job()
+        await own.save(record := crashes.keepers_record(job, own.saved, saved.only(crashes.TABLES)))
+        if "abandoned" in record:
+            log.error("the keeper keeps crashing, so the round ends with what it has")
+            await self.store.seal(self.duty.round)
 
     async def _stand_by(self, claiming: asyncio.Task[None]) -> None:
         """Keep up with what the shards save, until the other keeper has failed."""

@@ -1,12 +1,13 @@
 """What a shard gives up once its planners keep crashing, so that the round still ends.
 
 A block on which they have crashed twice is passed over, as if it were blocked. If they keep
-crashing without getting any further, so are all the shard's unfinished targets.
+crashing without getting any further, so are all the shard's unfinished targets. If a keeper does
+that, so are the whole round's.
 """
 
 import traceback
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import replace
 
 import numpy as np
@@ -29,9 +30,7 @@ class Crashes:
 
     def __init__(self, job: Job, index: int, saved: Sequence[Findings]) -> None:
         self._job, self._index = job, index
-        tables = gather({name: each[name] for name in TABLES if name in each} for each in saved)
-        steps = "ends", "members", "abandoned"
-        self._reached = sum(len(tables[name]["prefix"].unique()) for name in steps)
+        self._reached = _reached(tables := _gathered(saved))
         blamed, reached = (column.to_pylist() for column in tables["crashes"].columns)
         self.is_hopeless = max(Counter(reached).values(), default=0) >= FUTILE_CRASHES
         self._offers = [Offer(*row) for row in to_rows(tables["backlogs"][-1:])]
@@ -77,6 +76,28 @@ class Crashes:
                 if type(found) is int and 0 <= found < len(self._job.targets):
                     blamed = found
         return to_findings({"crashes": [(blamed, self._reached)]})
+
+
+def keepers_record(job: Job, own: Iterable[Findings], saved: Iterable[Findings]) -> Findings:
+    """Of one more crash, for its `own` log. If it has the table `abandoned`, the round must end.
+
+    A keeper that did without a part of its work would no longer keep the budgets.
+    """
+    reached = _reached(tables := _gathered(saved))
+    rows: dict[str, list[Row]] = {"crashes": [(NO_PREFIX, reached)]}
+    if _gathered(own)["crashes"]["reached"].to_pylist().count(reached) + 1 >= FUTILE_CRASHES:
+        finished, is_open = _finished(tables), ~Blocklist(job.blocklist).covers(job.targets.address)
+        finished -= {prefix for prefix, stands in to_rows(tables["abandoned"]) if not stands}
+        rows["abandoned"] = [(each, each in finished) for each in np.flatnonzero(is_open).tolist()]
+    return to_findings(rows)
+
+
+def _gathered(saved: Iterable[Findings]) -> Findings:
+    return gather({name: each[name] for name in TABLES if name in each} for each in saved)
+
+
+def _reached(tables: Findings) -> int:
+    return sum(len(tables[name]["prefix"].unique()) for name in ("ends", "members", "abandoned"))
 
 
 def _finished(tables: Findings) -> set[int]:

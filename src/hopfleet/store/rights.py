@@ -23,9 +23,10 @@ def allowed(role: Role, method: Method[T, Reply], request: T) -> T:
         return cast(T, Marks())
     if isinstance(request, Marks):
         fences = {log: term for log, term in request.fences.items() if log.shard is not None}
-        # One that finds a saved record lost on every replica sets the round aside.
-        lost = request.unbuilt
-        marks = Marks(epoch=request.epoch, fences=fences, sealed=lost, unbuilt=lost)
+        # One that finds a saved record lost on every replica sets the round aside, and a keeper
+        # that keeps crashing seals it.
+        sealed, lost = request.sealed, request.unbuilt
+        marks = Marks(epoch=request.epoch, fences=fences, sealed=sealed, unbuilt=lost)
         return cast(T, replace(marks, meant_for=request.meant_for))
     if isinstance(request, Record):
         log = request.segment.log
