@@ -8,7 +8,7 @@ from itertools import product
 
 import pytest
 
-from hopfleet.store import Fenced, KeptMaps, Lost, disk, files, server, shelf
+from hopfleet.store import Fenced, KeptMaps, Lost, disk, files, segments, server, shelf
 from hopfleet.store.shelf import Shelf
 from tests.support.known import known_issue
 from tests.support.maps import Sketch
@@ -72,9 +72,7 @@ async def test_a_backup_with_a_bad_record_gives_an_error_and_not_a_hang(cluster)
         await asyncio.wait_for(cluster.client().read(1), 60)
 
 
-@pytest.mark.parametrize(
-    "end", ["stop", pytest.param("crash", marks=known_issue("Damage can pass for a torn write"))]
-)
+@pytest.mark.parametrize("end", ["stop", "crash"])
 async def test_so_does_a_last_record_that_is_damaged_everywhere(cluster, end):
     await (await cluster.start()).settle()
     await (await cluster.client().take_over(1, 0, epoch=1)).save(batch(0))
@@ -85,6 +83,17 @@ async def test_so_does_a_last_record_that_is_damaged_everywhere(cluster, end):
     await cluster.start()
     (outcome,) = await asyncio.gather(cluster.client().read(1), return_exceptions=True)
     assert isinstance(outcome, Lost)
+
+
+async def test_one_that_a_power_cut_has_torn_everywhere_does_not(cluster):
+    await (await cluster.start()).settle()
+    await (await cluster.client().take_over(1, 0, epoch=1)).save(batch(0))
+    await asyncio.sleep(10)
+    cluster.crash()
+    for segment in cluster.root.glob("r*/segments/shard0.*"):
+        segments.append(segment, [(2, b"never confirmed")])
+        flip_bit(segment, segment.stat().st_size - 5)
+    assert numbers(await (await cluster.start()).client().read(1)) == [0]
 
 
 @pytest.mark.parametrize("after_crash", [False, True])

@@ -35,7 +35,8 @@ async def fence_loaders(store: Store, epoch: int, used: int = 0) -> None:
 async def squared(state: State, store: Store, config: Config) -> State:
     highest, before = await store.highest(), state.duty
     state = replace(state, used=max(state.used, highest.used))
-    state = replace(state, descent=highest.descent if highest.descent.ancestors else Descent())
+    descent = await store.descent()
+    state = replace(state, descent=descent if descent.ancestors else Descent())
     used, ended = state.latest_round, state.last_published
     if highest.round and (state.unchecked or not used) and config.only_round is None:
         # These disks may be a backup, while agents hold results of the epochs that followed it.

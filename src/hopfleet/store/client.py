@@ -53,7 +53,6 @@ class Highest(NamedTuple):
     pause: Pause = Pause()
     editions: tuple[int, ...] = ()
     used: int = 0
-    descent: Descent = Descent()
 
 
 class ShardLog:
@@ -272,8 +271,10 @@ class Store:
             pause=marks.pause,
             editions=marks.editions,
             used=marks.used,
-            descent=marks.descent,
         )
+
+    async def descent(self) -> Descent:
+        return merged((await self._replicas.merge(Marks())).values()).descent
 
     async def incarnations(self) -> dict[int, int]:
         """By replica. Each takes a new one whenever it starts."""

@@ -3,9 +3,10 @@
 import asyncio
 import logging
 import os
+import shutil
 import weakref
 import zlib
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -15,14 +16,14 @@ import msgspec
 from hopfleet.core import durable
 from hopfleet.core.errors import InputError
 from hopfleet.net import Refused
-from hopfleet.store import files, segments
+from hopfleet.store import ends, files, segments
 from hopfleet.store.errors import Corrupt, reading
 from hopfleet.store.marks import Marks, Segment
 from hopfleet.store.protocol import CHUNK_BYTES, Held, Wanted
 from hopfleet.store.shelf import Shelf
 
 FORMAT = 1  # of the whole directory
-SEGMENTS = "segments"
+SEGMENTS, ENDS = "segments", "ends"
 STATE = "state"
 
 log = logging.getLogger(__name__)
@@ -32,7 +33,6 @@ class _State(msgspec.Struct):
     marks: Marks
     items_at_stop: int | None = None  # records and bundles; set only by a clean stop
     home_at_stop: tuple[int, int] | None = None  # which no copy of the files shares
-    ends_at_stop: dict[Segment, int] = {}
 
 
 class Disk:
@@ -40,7 +40,7 @@ class Disk:
 
     def __init__(self, directory: Path) -> None:
         self.shelf = Shelf(directory)
-        self._segments = directory / SEGMENTS
+        self._segments, self._ends = directory / SEGMENTS, directory / ENDS
         self._state_path = directory / STATE
         state = _read_state(self._state_path)
         self.marks = self._durable_marks = state.marks
@@ -54,17 +54,17 @@ class Disk:
 
         self.held: defaultdict[Segment, Held] = defaultdict(Held)
         self._offsets: defaultdict[Segment, segments.Offsets] = defaultdict(dict)
-        for segment in self._files():
+        for segment in _files(self._segments):
             if self.marks.keeps(segment.log):
                 self._index(segment, _scan(self._segments / segment.name))
                 durable.sync(self._segments / segment.name)  # a crash may have come before the sync
         durable.sync(self._segments)
         for partial in directory.glob("state.*"):
             partial.unlink(missing_ok=True)
-        # Without these, damage at a segment's end would pass for a write that a crash has torn.
-        self.ends_at_stop = {
+        synced = {segment: ends.read(self._ends / segment.name) for segment in _files(self._ends)}
+        self.lost_ends = {
             segment: end
-            for segment, end in state.ends_at_stop.items()
+            for segment, end in synced.items()
             if self.marks.keeps(segment.log) and end > self.held.get(segment, Held()).end
         }
         at_stop = state.items_at_stop
@@ -94,10 +94,7 @@ class Disk:
                 self._durable_marks = marks
 
     def note_clean_stop(self) -> None:
-        ends = Counter({segment: held.end for segment, held in self.held.items()})
-        ends |= Counter(self.ends_at_stop)
-        state = _State(self.marks, self._count_items(), _home(self._anchor), ends)
-        _write_state(self._state_path, state)
+        _write_state(self._state_path, _State(self.marks, self._count_items(), _home(self._anchor)))
 
     async def append(self, segment: Segment, payloads: list[tuple[int, bytes]]) -> None:
         known = self._offsets.get(segment, {})
@@ -105,11 +102,14 @@ class Disk:
         if not payloads:
             return
         latest = next(reversed(known.values()), -1)
+        end = max(self.held.get(segment, Held()).end, self.lost_ends.get(segment, 0))
 
         def write() -> segments.Offsets:
             offsets = segments.append(self._segments / segment.name, payloads)
             if latest < 0:
                 durable.sync(self._segments)
+            if max(offsets) >= end:
+                ends.note(self._ends / segment.name, max(offsets) + 1)
             return offsets
 
         offsets = await asyncio.to_thread(write)
@@ -158,18 +158,14 @@ class Disk:
     async def sweep(self) -> None:
         """Remove what was pruned, unless it is in use."""
         await asyncio.to_thread(self.shelf.sweep, self.marks)
-        for segment in list(self._files()):
+        for segment in sorted({*_files(self._segments), *_files(self._ends)}):
             if not self.marks.keeps(segment.log):
                 path = self._segments / segment.name
                 await asyncio.to_thread(files.remove_if_idle, path, self.shelf.scratch)
                 if not path.exists():
                     self.held.pop(segment, None)
                     self._offsets.pop(segment, None)
-
-    def _files(self) -> Iterator[Segment]:
-        for path in sorted(self._segments.iterdir()):
-            with suppress(msgspec.ValidationError):
-                yield Segment.parse(path.name)
+                    (self._ends / segment.name).unlink(missing_ok=True)
 
     def _index(self, segment: Segment, offsets: segments.Offsets) -> None:
         for sequence, offset in offsets.items():
@@ -185,6 +181,12 @@ class Disk:
         log.error("the disk is damaged: %s", cause)
         self._damaged = True
         return Corrupt(cause)
+
+
+def _files(folder: Path) -> Iterator[Segment]:
+    for path in sorted(folder.glob("*")):
+        with suppress(msgspec.ValidationError):
+            yield Segment.parse(path.name)
 
 
 def _scan(path: Path) -> segments.Offsets:
@@ -209,6 +211,8 @@ def mark_restored(directory: Path) -> None:
     state = _read_state(path := directory / STATE)
     is_in_place = state.home_at_stop and state.home_at_stop == _home(directory / SEGMENTS)
     if state.marks.is_named and not is_in_place:
+        if not state.home_at_stop:  # its files may have been copied at different times
+            shutil.rmtree(directory / ENDS, ignore_errors=True)
         _write_state(path, _State(state.marks.restored(zlib.crc32(path.read_bytes()))))
 
 

@@ -74,7 +74,7 @@ class Snapshot:
     async def add(self, latest: Segment, replicas: Replicas) -> None:
         held = [each.segments.get(latest, protocol.Held()) for each in self._holdings.values()]
         end = max(each.end for each in held)
-        if all(each.ends_at_stop.get(latest, 0) > end for each in self._holdings.values()):
+        if all(each.lost_ends.get(latest, 0) > end for each in self._holdings.values()):
             raise _Gap(latest, end)
         if end <= self.counts[latest]:
             return

@@ -58,7 +58,7 @@ class Holdings(Vote):
     segments: dict[Segment, Held]
     bundles: set[Bundle]
     stopped_cleanly: bool  # it is not serving yet, and found its disk as it left it
-    ends_at_stop: dict[Segment, int] = {}  # of the segments that it found shorter after that
+    lost_ends: dict[Segment, int] = {}  # of the segments that it found shorter than it had synced
 
 
 class Record(msgspec.Struct, array_like=True):

@@ -203,7 +203,7 @@ class StoreServer:
             segments={name: Held(held.end, set(held.missing)) for name, held in disk.held.items()},
             bundles={each for each in disk.shelf.bundles() if each.kind != DRAFT},
             stopped_cleanly=disk.stopped_cleanly and is_durable,
-            ends_at_stop=disk.ends_at_stop,
+            lost_ends=disk.lost_ends,
         )
 
     async def _append(self, disk: Disk, record: Record) -> Receipt:
