@@ -9,18 +9,20 @@ import pytest
 
 from hopfleet.agent.guard import Guard
 from hopfleet.coordinator import blocklists
+from hopfleet.coordinator.seals import Seals
 from hopfleet.core.history import History
 from hopfleet.core.job import Edition
 from hopfleet.inputs import parse_prefix
 from hopfleet.net import Client, Role, Server
 from hopfleet.relay.calls import KEPT, Blocks
 from tests.support.network import Switch
+from tests.support.simulated_loop import simulate
 
 PREFIXES = {name: parse_prefix(f"3fff:{name}::/32") for name in "abc"}
 PREFIXES["*"] = parse_prefix("3fff::/20")
 
 
-def live(path, edition, names, replaces=()):
+def live(path, edition, names, replaces=(), beside=None, key=b"key"):
     """One life of an agent under that blocklist: what it blocks, and what it reports as kept."""
     history, switch = History(revision=edition), Switch()
     blocks = Blocks(
@@ -30,11 +32,19 @@ def live(path, edition, names, replaces=()):
     async def run():
         view = SimpleNamespace(state=SimpleNamespace(history=history, latest_round=1))
         server = Server(switch.network("a"))
-        blocklists.Blocklists(view, lambda _: asyncio.sleep(0, blocks)).mount(server)
+        lists = blocklists.Blocklists(view, lambda _: asyncio.sleep(0, blocks), Seals(key))
+        lists.mount(server)
         address, guard = await server.listen("a:1"), Guard(path)
         relays = [Client(switch.network("oslo", Role.AGENT), each) for each in ("dead:1", address)]
         running = asyncio.create_task(guard.run(lambda: relays))
         guard.hear(history)
+        if beside:
+            (other := Guard(beside)).hear(history)
+            beside_it = asyncio.create_task(other.run(lambda: relays[1:]))
+            await asyncio.sleep(1)
+            while guard.lacks(lists.forgotten):
+                await asyncio.sleep(0.01)
+            beside_it.cancel()
         while not guard.knows(history):
             await asyncio.sleep(0.01)
         await asyncio.sleep(0.3)  # one more try of the dead relay
@@ -44,7 +54,7 @@ def live(path, edition, names, replaces=()):
         blocked = "".join(name for name in "abc" if PREFIXES[name].network in guard.blocked)
         return blocked, {(each.edition, str(each)) for each in kept}
 
-    return asyncio.run(run())
+    return (simulate if beside else asyncio.run)(run())
 
 
 @pytest.fixture
@@ -74,3 +84,9 @@ def test_a_damaged_or_unwritable_file_stops_no_agent(path, caplog):
     assert live(path, 1, "a") == ("a", set())
     assert live(path / "under a file", 1, "a") == ("a", set())
     assert "damaged" in caplog.text and "will not outlast" in caplog.text
+
+
+def test_an_agent_that_never_heard_of_it_gets_it_if_the_fleet_had_signed_it(path):
+    assert live(None, 1, "a", beside=path)[0] == "ab"
+    assert live(None, 1, "a", beside=path, key=b"another")[0] == "a"
+    assert live(None, 3, "a", (1, 2), beside=path)[0] == "a"

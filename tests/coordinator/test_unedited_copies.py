@@ -87,3 +87,13 @@ def test_disks_that_went_back_unseen_keep_the_block_too(fleet, at_replicas):
     assert fleet.agent_blocks(BLOCKED)
     if at_replicas:
         assert fleet.state.unchecked or fleet.blocks(BLOCKED)
+
+
+def test_advice_to_reload_says_what_that_would_lift(fleet):
+    fleet.edit("a", *LIFTS["block"])
+    with pytest.raises(InputError, match=f"round reload.*unblock {BLOCKED}"):
+        fleet.start()
+    fleet.reload()
+    fleet.edit("b", "targets.txt", "1", "2")
+    with pytest.raises(InputError, match=r"--from b.*unblock 3fff:e::/32"):
+        fleet.start()

@@ -116,6 +116,36 @@ def test_a_block_that_is_in_no_backup_and_no_file_holds_until_it_is_lifted_by_na
     fleet.until(lambda status: "agents keep" not in (status.problem or ""))
 
 
+def test_a_forgotten_block_and_cut_hold_at_agents_that_never_heard_of_them(site):
+    fleet = Deployment(site, "a", "embedded", every_hours=0)
+    fleet.restart_agents(OWN_DISKS)
+    blocklist, host = site.directory / "blocklist.txt", host_that_answers(site.network)
+    (site.directory / "targets.csv").write_text(f"prefix,address\n{host}/64,{host}\n")
+    fleet.round("reload")
+    restore = backed_up(site, fleet)
+    blocklist.write_text("::/0")
+    fleet.configure(rate=20)
+    fleet.round("reload")
+    fleet.round("start", "--wait")
+    until_agents_are_back(fleet)
+    fleet.stop()
+    blocklist.write_text("")
+    fleet.configure()
+    for name in "v001", "v002":
+        (site.directory / "agents-disks" / "agents" / f"{name}.mem").unlink()
+    fleet.restart_agents(OWN_DISKS)
+    restore()
+    fleet.until(lambda status: "agents remember rate = 20" in (status.problem or ""))
+    assert "rate = 20" in fleet.round("reload", status=1)
+    fleet.configure(rate=20)
+    fleet.round("reload")
+    fleet.round("start", "--wait")
+    assert site.emulator.counters().probes == 0
+    until_agents_are_back(fleet)
+    fleet.round("reload", "--from=a")
+    assert fleet.client.trace("v001", host).hops
+
+
 def backed_up(site, fleet):
     """Return how to restore it, as the manual says."""
     data, backup = site.directory / "data", site.directory / "backup"

@@ -1,5 +1,7 @@
+import asyncio
 import os
 import shutil
+from contextlib import closing, suppress
 from pathlib import Path
 
 import pytest
@@ -8,9 +10,19 @@ from typer.testing import CliRunner
 
 from hopfleet.cli import app
 from hopfleet.core.errors import InputError
-from hopfleet.net import TlsNetwork, agent_file, coordinator_file, etcd_file
-from hopfleet.net.authority import make_credentials
-from tests.support.known import known_issue
+from hopfleet.net import (
+    Client,
+    Method,
+    Role,
+    Server,
+    TlsNetwork,
+    Unavailable,
+    agent_file,
+    coordinator_file,
+    etcd_file,
+)
+from hopfleet.net.authority import make_credentials, revoke
+from hopfleet.net.tokens import accepted_tokens
 
 
 def certificates(path):
@@ -81,10 +93,43 @@ def test_names_of_200_bytes_in_any_script_get_files_of_their_own(tmp_path):
     assert agent_file(tmp_path, names[-1]).stem == names[-1]
 
 
-@known_issue("Shared credentials cannot be revoked singly")
+def revoked(directory, name):
+    """The credentials before and after."""
+    make_credentials(keys := directory / "keys", ["oslo"])
+    before = shutil.copytree(keys, directory / "before")
+    assert CliRunner().invoke(app, ["credentials", str(keys), "--revoke", name]).exit_code == 0
+    return before, keys
+
+
 def test_the_readers_token_can_be_replaced_alone(tmp_path):
+    before, keys = revoked(tmp_path, "read.token")
+    shutil.copy(keys / "revoked.txt", before)
+    valid = {(before / "api.token").read_bytes(), (keys / "read.token").read_bytes()}
+    assert accepted_tokens(before).keys() == valid
+    assert (before / "read.token").read_bytes() not in valid
+
+
+CERTIFICATES = "operator.pem", "worker.pem", "agents/oslo.pem"
+
+
+@pytest.mark.parametrize("name", CERTIFICATES)
+def test_so_can_a_certificate(tmp_path, name):
+    before, keys = revoked(tmp_path, name)
+    method = Method("ping", int, int, callers=set(Role))
+
+    async def is_served(path):
+        with closing(Server(TlsNetwork(coordinator_file(keys)))) as server, suppress(Unavailable):
+            server.handle(method, lambda number, _: number)
+            with closing(Client(TlsNetwork(path), await server.listen())) as client:
+                return await client.call(method, 1, 10)
+        return False
+
+    paths = [folder / each for folder in (before, keys) for each in CERTIFICATES]
+    assert [path for path in paths if not asyncio.run(is_served(path))] == [before / name]
+
+
+@pytest.mark.parametrize("name", ["coordinator.pem", "authority/fleet.pem", "agents/lima.pem"])
+def test_no_other_file_is_taken_for_one(tmp_path, name):
     make_credentials(tmp_path)
-    before = (path := tmp_path / "read.token").read_bytes()
-    path.unlink()
-    make_credentials(tmp_path)
-    assert path.read_bytes() != before
+    with pytest.raises(InputError, match="--revoke takes"):
+        revoke(tmp_path, Path(name))

@@ -105,7 +105,8 @@ class Line:
             self._changed()
         if not (self._reach.directory.history or History()).covers(self._guard.memory):
             self._has_word.set()
-        for parcel in () if self.is_current else delivery.grants:
+        is_informed = self.is_current and not self._guard.lacks(self._reach.directory.forgotten)
+        for parcel in () if is_informed else delivery.grants:
             parcel.body.probes = []
         if self._guard.blocked:
             self._put_off_blocked(delivery.grants)

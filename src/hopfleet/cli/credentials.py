@@ -19,16 +19,24 @@ def credentials(
         list[str] | None,
         typer.Option(help="The name or address of a replica's machine. Give all of them."),
     ] = None,
+    revoke: Annotated[
+        list[Path] | None,
+        typer.Option(metavar="FILE", help="One of the directory's that has leaked, to replace."),
+    ] = None,
 ) -> None:
     """Make the certificates for a fleet on several machines.
 
     Run it again to add agents or replica hosts. Files that were handed out stay valid.
     """
     from hopfleet.inputs.network import read_vantages
-    from hopfleet.net.authority import make_credentials
+    from hopfleet.net import authority
 
     agents = [vantage.name for vantage in read_vantages(vantages)] if vantages else []
-    make_credentials(directory, agents, host or ())
+    for name in dict.fromkeys(revoke or ()):
+        agents += authority.revoke(directory, name)
+    authority.make_credentials(directory, agents, host or ())
+    if revoke:
+        print("Copy revoked.txt to every replica and worker, and restart them one at a time.")
     print(
         f"Credentials are in {directory}. Copy to\n"
         "  each replica    coordinator.pem, etcd.pem, etcd-trust.pem, api.token, webhook.secret\n"

@@ -100,6 +100,14 @@ def fingerprint(parts: Parts) -> str:
     return hashlib.sha256(msgspec.json.encode([job, schedule])).hexdigest()
 
 
+class Unchosen(InputError):
+    """Advises a reload that would take the files of `source`."""
+
+    def __init__(self, advice: str, source: str) -> None:
+        super().__init__(advice)
+        self.source = source
+
+
 class Edit(NamedTuple):
     holders: list[str]  # of the next inputs, all alike
     doubt: str | None = None  # why it may lack an earlier edit, and so must lift nothing
@@ -165,9 +173,8 @@ class Survey:
             raise self._unheld(changes, wanted)
         doubt = self._doubt(holders, wanted, asked)
         if not asked and holders != self.complete:
-            raise InputError(
-                f"only {_files(holders)} were edited; apply them with `hopfleet round reload`"
-            )
+            advice = f"only {_files(holders)} were edited; apply them with `hopfleet round reload`"
+            raise Unchosen(advice, holders[0])
         return Edit(holders, doubt)
 
     def with_tenancies(self) -> Standing:
@@ -259,7 +266,7 @@ class Survey:
                 is_known_stale = any(part in self._before(name) for name in holders)
                 is_sound = part in RESTRAINTS or (is_everywhere and not is_known_stale)
             if not is_sound:
-                raise InputError(_outdated(holders, part))
+                raise Unchosen(_outdated(holders, part), holders[0])
         return _outdated(holders, unproven[0])
 
     def _unheld(self, changes: Mapping[str, Parts], wanted: Parts) -> InputError:
@@ -269,7 +276,7 @@ class Survey:
         for name in (name for name in changes if name in self.complete):
             for part, value in self.copies[name].parts.items():
                 if part not in wanted and value != self._in_force.get(part):
-                    return InputError(_outdated([name], part))
+                    return Unchosen(_outdated([name], part), name)
         edits = "; ".join(f"{', '.join(changed)} on {name}" for name, changed in changes.items())
         return InputError(
             f"no replica with input files has every edit ({edits}); "

@@ -9,14 +9,17 @@ from contextlib import suppress
 from functools import partial
 from typing import NoReturn, TypeVar
 
+import msgspec
 from msgspec.structs import replace
 
 from hopfleet.control.tenure import Tenure, TenureLost
 from hopfleet.coordinator import chores, loading
+from hopfleet.coordinator.budgets import handed_back
 from hopfleet.coordinator.calls import CREW
 from hopfleet.coordinator.catalogue import Catalogue
 from hopfleet.coordinator.processes import Crashed, Died, ForkServer
 from hopfleet.coordinator.recovery import fence_loaders, reminded, squared
+from hopfleet.coordinator.seals import Seals
 from hopfleet.coordinator.state import (
     STATE_KEY,
     Phase,
@@ -28,8 +31,8 @@ from hopfleet.coordinator.state import (
 from hopfleet.coordinator.status import ask_replicas, ask_shards
 from hopfleet.coordinator.view import View
 from hopfleet.core.errors import HopfleetError, InputError, complaint
-from hopfleet.core.history import MAX_KEPT, Kept, Memory, last_editions, next_edition
-from hopfleet.core.job import Schedule
+from hopfleet.core.history import MAX_KEPT, Budgets, Kept, last_editions, next_edition
+from hopfleet.core.job import Parts, Schedule
 from hopfleet.core.orders import Command, Obeyed, Order
 from hopfleet.net import Refused, Unavailable
 from hopfleet.relay.calls import BLOCKS, KEPT, MEMORIES, Enquiry
@@ -60,6 +63,7 @@ class Leader:
         self._view, self._tenure, self._children = view, tenure, children
         self._config, self._store = view.config, view.store
         self._catalogue = Catalogue(view.store)
+        self._seals = Seals.of(view.config.credentials, "budgets")
         self._state = State()
         self._changing = asyncio.Lock()  # held only to write, so a pause waits behind no chore
         self._loading = asyncio.Lock()  # one loader at a time
@@ -71,6 +75,11 @@ class Leader:
     def leads(self) -> bool:
         """One that is cut off may never hear of its successor, but its authority runs out."""
         return self._in_office and time.monotonic() < self._tenure.authority_until
+
+    @property
+    def lost_edition(self) -> int:
+        """If not 0, it proves that the replicas' disks have gone back in time."""
+        return self._state.recalled.edition if self._state.recalled else 0
 
     async def run(self) -> None:
         """Raise HopfleetError to leave the work to another replica."""
@@ -230,7 +239,7 @@ class Leader:
     async def _heed_agents(self) -> NoReturn:
         while True:
             await asyncio.sleep(TALLY_S)
-            remind = partial(reminded, memories=await self._memories())
+            remind = await self._reminder()
             if remind(self._state) != self._state:
                 await self._change(remind)
             if (state := self._state).forgotten and not state.unchecked:  # all files were read
@@ -245,19 +254,30 @@ class Leader:
         found = {kept for each in await asyncio.gather(*told) for kept in each or ()}
         return tuple(sorted(found, key=lambda kept: (kept.edition, str(kept)))[:MAX_KEPT])
 
-    async def _memories(self) -> set[Memory]:
+    async def _reminder(self) -> Callable[[State], State]:
         told = (self._view.ask(each, MEMORIES, None) for each in self._config.addresses)
-        return {memory for each in await asyncio.gather(*told) for memory in each or ()}
+        memories = {memory for each in await asyncio.gather(*told) for memory in each or ()}
+        fleet = (await self._store.descent()).line if memories else set()
+        signed = list(handed_back(memories, self._seals, fleet))
+        return partial(reminded, memories=memories, signed=signed)
 
-    async def _new_edition(self, before: State) -> Callable[[State], State]:
+    async def _new_edition(
+        self, before: State, parts: Parts | None = None
+    ) -> Callable[[State], State]:
         """One that follows the forgotten ones too, so that their agents go on."""
         if before.editions is None:
             return lambda state: state
         added = (*before.forgotten, next_edition(before.editions + before.forgotten))
         await self._store.add_editions(added)
-        return lambda state: reminded(
-            replace(state, editions=last_editions((*added, *(state.editions or ())))), ()
-        )
+        fleet = tuple((await self._store.descent()).line)
+        body = msgspec.msgpack.encode(Budgets(added[-1], parts or {}, time.time(), fleet))
+
+        def add(state: State) -> State:
+            editions = last_editions((*added, *(state.editions or ())))
+            budgets = self._seals.sealed(body) if parts else state.budgets
+            return reminded(replace(state, editions=editions, budgets=budgets), ())
+
+        return add
 
     def _round_is_due(self) -> bool:
         state = self._state
@@ -300,7 +320,7 @@ class Leader:
                 await self._store.adopt_job(number, name, self._tenure.epoch)
         except OSError as error:
             raise HopfleetError(f"the job cannot be saved: {complaint(error)}") from None
-        edit = await self._new_edition(before)
+        edit = await self._new_edition(before, loaded.budgets)
         change = partial(replace, schedule=loaded.schedule, problem=None, unchecked=False)
         if before.unchecked:
             change = partial(change, unread=loaded.unread)
@@ -403,7 +423,7 @@ class Leader:
         if not state.unchecked:
             return state
         await asyncio.sleep(HEARING_S)
-        return reminded(state, await self._memories())
+        return (await self._reminder())(state)
 
     async def _change(self, change: Callable[[State], State]) -> None:
         async def write(state: State) -> State | None:

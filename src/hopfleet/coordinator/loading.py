@@ -17,9 +17,10 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from hopfleet.coordinator import calls
+from hopfleet.coordinator.budgets import budgets_of, lost_cuts
 from hopfleet.coordinator.catalogue import Catalogue
 from hopfleet.coordinator.config import Config, fitting_shards
-from hopfleet.coordinator.copies import Edit, Survey, fingerprint, look
+from hopfleet.coordinator.copies import Edit, Survey, Unchosen, fingerprint, look
 from hopfleet.coordinator.detours import Route
 from hopfleet.coordinator.forecast import forecast
 from hopfleet.coordinator.machines import Machine
@@ -27,7 +28,7 @@ from hopfleet.coordinator.state import Phase, Round, State
 from hopfleet.core.blocklist import Blocklist
 from hopfleet.core.errors import InputError
 from hopfleet.core.history import Kept
-from hopfleet.core.job import Copy, Edition, Job, Schedule, Standing
+from hopfleet.core.job import Copy, Edition, Job, Parts, Schedule, Standing
 from hopfleet.core.restraints import lifted
 from hopfleet.core.status import Forecast
 from hopfleet.inputs import RULES
@@ -52,6 +53,7 @@ class Loaded(NamedTuple):
     notes: tuple[str, ...] = ()  # for the operator
     staged: tuple[tuple[int, str], ...] = ()  # each job's round and name, to adopt in this order
     unread: tuple[str, ...] = ()  # the replicas that did not answer
+    budgets: Parts | None = None
 
 
 class Wanted(NamedTuple):
@@ -72,7 +74,9 @@ async def prepare(
         job = dataclasses.replace(job, settings=settings)
     name = await config.store(replica).stage_job(number, job := _starting(job))
     round = Round(number, Phase.PROBING, job.settings.started, job.settings.shards)
-    return Loaded(round, job.schedule, source, (), ((number, name),), loader.unread)
+    return Loaded(
+        round, job.schedule, source, (), ((number, name),), loader.unread, budgets_of(job)
+    )
 
 
 def _starting(job: Job) -> Job:
@@ -104,7 +108,9 @@ async def resume(config: Config, replica: str, epoch: int, state: State) -> Load
         job = dataclasses.replace(saved, standing=survey.with_tenancies())
         number = state.latest_round
         staged.append((number, await config.store(replica).stage_job(number, job)))
-    return Loaded(state.round, saved.schedule, None, (), tuple(staged), loader.unread)
+    return Loaded(
+        state.round, saved.schedule, None, (), tuple(staged), loader.unread, budgets_of(saved)
+    )
 
 
 async def take_first(config: Config, replica: str, epoch: int, state: State) -> Loaded:
@@ -224,6 +230,8 @@ class _Loader:
         is_restored = survey.is_restored and not is_upgraded
         if is_restored or self._is_carried or (self._state.forgotten and survey.absent):
             return True
+        if lost_cuts(self._state.lost_budgets, saved):
+            return True
         _check_some_files(survey)
         for name in survey.with_other_restraints + survey.misread[:1]:
             if name not in survey.complete or lifted(await self._read(name), saved):
@@ -242,13 +250,28 @@ class _Loader:
             )
             job = dataclasses.replace(revised(saved, job), standing=standing)
         jobs[self._round] = await store.stage_job(self._round, job)
-        staged = (*jobs.items(),)
-        return Loaded(
-            self._state.round, job.schedule, wanted.source, wanted.notes, staged, self.unread
-        )
+        loaded = Loaded(self._state.round, job.schedule, wanted.source, wanted.notes)
+        return loaded._replace(staged=(*jobs.items(),), unread=self.unread, budgets=budgets_of(job))
 
     async def wanted(self, saved: Job | None, *, asked: bool, source: str | None = None) -> Wanted:
         """The inputs that should be in force. Only a reload, which `asked` for them, lifts any."""
+        try:
+            wanted = await self._from_files(saved, asked, source)
+        except Unchosen as advice:
+            lifts = []
+            with suppress(InputError, Unavailable):  # then the reload would fail too
+                lifts = lifted(saved, await self._read(advice.source)) if saved else []
+            raise InputError(". ".join([str(advice), *_lifting(lifts)]).rstrip(".")) from None
+        if not (cuts := ", ".join(lost_cuts(self._state.lost_budgets, wanted.job))):
+            return wanted
+        if not source:
+            raise InputError(
+                f"agents remember {cuts}, which the restored inputs have lost: put that back and "
+                "reload, or drop it with `hopfleet round reload --from NAME`"
+            )
+        return wanted._replace(notes=(*wanted.notes, f"Agents will forget {cuts}."))
+
+    async def _from_files(self, saved: Job | None, asked: bool, source: str | None) -> Wanted:
         if source:
             self._config.replica(source)  # refuses a name that no replica has
         if self._config.source is None:  # all replicas are on this machine, with one set of files

@@ -7,14 +7,14 @@ leader may have died between two writes. So no leader believes it unchecked.
 import asyncio
 import logging
 import secrets
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from contextlib import suppress
 
 from msgspec.structs import replace
 
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.state import Phase, Round, State
-from hopfleet.core.history import Memory, last_editions
+from hopfleet.core.history import Budgets, Memory, last_editions
 from hopfleet.maps.manifest import Manifest, read_manifest
 from hopfleet.store import Descent, Highest, Lost, NotKept, Store
 
@@ -80,17 +80,20 @@ async def squared(state: State, store: Store, config: Config) -> State:
     return state if state.duty == before else replace(state, revision=secrets.randbits(63))
 
 
-def reminded(state: State, memories: Collection[Memory]) -> State:
+def reminded(state: State, memories: Collection[Memory], signed: Iterable[Budgets] = ()) -> State:
     """Take note of the maps and the editions that agents know, and that the record lacks."""
     if (history := state.history) is None:
         return state
     known = max((each.version for each in memories), default=0)
     if known > history.version:
         state = replace(state, used=min(known, state.latest_round + MAPS_LOST))
+    lost = [each for each in signed if not history.has(each.edition)]
+    if recalled := max(filter(None, (state.recalled, *lost)), key=lambda b: b.time, default=None):
+        state = replace(state, recalled=recalled, forgotten=(*state.forgotten, recalled.edition))
     editions = {*state.forgotten, *(each.edition for each in memories)}
     forgotten = last_editions(each for each in editions if not history.has(each))
     # A block may have been among them, and now be only in the files of a replica that is away.
-    unchecked = state.unchecked or bool(forgotten and state.unread)
+    unchecked = state.unchecked or bool((forgotten and state.unread) or state.lost_budgets)
     return replace(state, forgotten=forgotten, unchecked=unchecked)
 
 

@@ -30,17 +30,19 @@ from hopfleet.coordinator.proxy import mount_proxy
 from hopfleet.coordinator.revocations import Revocations
 from hopfleet.coordinator.roles import start_role
 from hopfleet.coordinator.roster import Roster
+from hopfleet.coordinator.seals import Seals
 from hopfleet.coordinator.state import LEADER, STATE_KEY, Duty, Seat, decode_state, succession
 from hopfleet.coordinator.status import gather_identities, gather_status
 from hopfleet.coordinator.stored_set import store_list
 from hopfleet.coordinator.view import View
+from hopfleet.core.access import Entry
 from hopfleet.core.directory import Directory
 from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.job import Copy
 from hopfleet.core.orders import Command, Obeyed, Order
 from hopfleet.core.release import RELEASE
 from hopfleet.core.status import Forecast
-from hopfleet.net import Peer, Refused, Server, Unavailable, coordinator_file
+from hopfleet.net import Peer, Refused, Server, Unavailable
 from hopfleet.relay.calls import MEMORIES
 from hopfleet.relay.relay import Relay
 from hopfleet.store import Fenced, StoreServer
@@ -99,8 +101,13 @@ class _Replica:
         self._looker = ThreadPoolExecutor(1)  # a disk that hangs takes up the shared threads
         self._roster = Roster(config, name, self._view.network, Basis.ADMITTED)
         self._growth = Growth(config, self._roster)
-        key = coordinator_file(config.credentials).read_bytes()
-        self._revocations = Revocations(self._view.store, key)
+        seals, is_restored = (
+            partial(Seals.of, config.credentials),
+            self._roster.own.generation.is_restored,
+        )
+        self._revocations = Revocations(self._view.store, seals("revocations"), is_restored)
+        read = partial(self._aside, "blocklist", read_blocks)
+        self._blocklists = Blocklists(self._view, read, seals("blocklists"))
         self._dismissal: str | None = None
 
     async def run(self, tell: Callable[[Note], None]) -> None:
@@ -115,7 +122,7 @@ class _Replica:
         self._revocations.mount(server)
         mount_proxy(server, view.control, lambda: view.mirror.fresh)
         server.handle(MEMORIES, lambda *_: relay.memories() | self._crew.memories())
-        Blocklists(view, partial(self._aside, "blocklist", read_blocks)).mount(server)
+        self._blocklists.mount(server)
         mount_events(server, view, lambda: self._events)
         Junction(view.network, self._config.addresses, self._crew.has_host).mount(server)
         server.handle(calls.HEALTH, lambda *_: self._health())
@@ -128,7 +135,7 @@ class _Replica:
         server.handle(calls.FORECAST, self._forecast)
         server.handle(calls.LEADS, lambda *_: bool(self._leader and self._leader.leads))
         server.handle(calls.COMMAND, lambda command, _: self._command(command))
-        server.handle(calls.ACCESS, lambda entry, _: change_access(view.store, entry))
+        server.handle(calls.ACCESS, self._access)
         server.handle(calls.TAKE_INPUTS, lambda *_: self._as_leader(Leader.take_inputs))
         await server.listen(self._me.address)
         with closing(store):
@@ -139,7 +146,7 @@ class _Replica:
                         view.follow(),
                         relay.run(),
                         bar_revoked(server, self._config.store(self._name)),  # behind no transfer
-                        self._revocations.run(),
+                        self._revocations.run(lambda: view.fresh),
                         self._keep_roster(),
                         self._fitness.run(),
                         self._watch_own_member(),
@@ -183,8 +190,17 @@ class _Replica:
             return None
         found, crew = self._view.directory(), self._crew
         return msgspec.structs.replace(
-            found, relays=crew.relays(), hosts=crew.hosts(), revocations=self._revocations.checksum
+            found,
+            relays=crew.relays(),
+            hosts=crew.hosts(),
+            revocations=self._revocations.checksum,
+            forgotten=tuple(self._blocklists.forgotten),
         )
+
+    async def _access(self, wanted: Entry | None, _peer: Peer) -> list[Entry]:
+        if wanted is None:
+            await self._revocations.are_known.wait()
+        return await change_access(self._view.store, wanted)
 
     async def _health(self) -> calls.Health:
         directory = self._config.store_dir(self._name)

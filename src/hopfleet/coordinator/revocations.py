@@ -4,43 +4,46 @@ They are signed, so an agent can only repeat what the fleet has once said.
 """
 
 import asyncio
-import hmac
 import logging
 import zlib
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import NoReturn
 
 import msgspec
 
+from hopfleet.coordinator.seals import Seals
 from hopfleet.core.access import FOLLOW_S, Entry
 from hopfleet.net import Peer, Server
 from hopfleet.relay.calls import REVOCATIONS
 from hopfleet.store import Store
 
-_SIGNATURE_BYTES = 32
+RETURN_S = 7.0  # within which a running agent is in touch with a fleet that has started
 
 log = logging.getLogger(__name__)
 
 
 class Revocations:
-    """`key` is a secret that all replicas have, and that is in no backup."""
-
-    def __init__(self, store: Store, key: bytes) -> None:
+    def __init__(self, store: Store, seals: Seals, is_restored: bool) -> None:
         self.checksum: int | None = None  # of what an agent should have
-        self._store, self._key = store, key
+        self._store, self._seals = store, seals
+        self.are_known = asyncio.Event()  # no token may be accepted before
+        if not is_restored:
+            self.are_known.set()
 
     def mount(self, server: Server) -> None:
         server.handle(REVOCATIONS, self._exchange)
 
-    async def run(self) -> NoReturn:
+    async def run(self, is_announced: Callable[[], bool]) -> NoReturn:
+        announced_s = 0.0
         while True:
             self.checksum = zlib.crc32(self._signed((await self._store.access()).values()))
+            if (announced_s := announced_s + FOLLOW_S * is_announced()) > RETURN_S:
+                self.are_known.set()
             await asyncio.sleep(FOLLOW_S)
 
     async def _exchange(self, kept: bytes, peer: Peer) -> bytes:
-        signature, body = kept[:_SIGNATURE_BYTES], kept[_SIGNATURE_BYTES:]
         entries = await self._store.access()
-        if hmac.compare_digest(signature, hmac.digest(self._key, body, "sha256")):
+        if body := self._seals.opened(kept):
             known = msgspec.msgpack.decode(body, type=list[Entry])
             lost = [e for e in known if e.key not in entries or e[:2] > entries[e.key][:2]]
             for each in lost:
@@ -55,5 +58,4 @@ class Revocations:
             for each in entries
             if each.revoked or (each.kind == "token" and each.turn > 1)
         )
-        body = msgspec.msgpack.encode(revoked)
-        return hmac.digest(self._key, body, "sha256") + body if revoked else b""
+        return self._seals.sealed(msgspec.msgpack.encode(revoked)) if revoked else b""

@@ -19,8 +19,8 @@ from msgspec.structs import replace
 
 from hopfleet.control.store import ControlStore
 from hopfleet.control.tenure import ERA_KEY, holders
-from hopfleet.core.history import History, Kept
-from hopfleet.core.job import Schedule
+from hopfleet.core.history import Budgets, History, Kept
+from hopfleet.core.job import Parts, Schedule
 from hopfleet.maps.manifest import Manifest, latest_of
 from hopfleet.net import Unavailable
 from hopfleet.store import Descent, Pause
@@ -102,6 +102,8 @@ class State(msgspec.Struct, frozen=True):
     unread: tuple[str, ...] = ()  # replicas that were away when that was done
     editions: tuple[int, ...] | None = None  # of the inputs, if the fleet keeps them
     forgotten: tuple[int, ...] = ()  # those that only agents know: the disks have gone back
+    budgets: bytes = b""  # those in force, signed for agents to keep
+    recalled: Budgets | None = None  # the latest that agents have handed back
     kept: tuple[Kept, ...] = ()  # blocks that only agents know
     used: int = 0  # the number of the last round that agents know, which may be gone
     descent: Descent = Descent()  # of its leader's generation, if a restore began that
@@ -126,7 +128,13 @@ class State(msgspec.Struct, frozen=True):
         if self.editions is None:
             return None
         version = max(self.version, self.empty, self.next_round - 1)
-        return History(self.editions, version, self.revision)
+        return History(self.editions, version, self.revision, self.budgets)
+
+    @property
+    def lost_budgets(self) -> Parts:
+        """The recalled ones, until they have been compared with the inputs."""
+        recalled, history = self.recalled, self.history
+        return recalled.parts if recalled and history and not history.has(recalled.edition) else {}
 
     @property
     def last_published(self) -> int:

@@ -10,7 +10,7 @@ from typing import Annotated
 
 import msgspec
 
-from hopfleet.core.job import Prefix
+from hopfleet.core.job import Parts, Prefix
 
 KEPT_EDITIONS = 32
 MAX_KEPT = 16  # forgotten blocklists that are reported at once
@@ -22,6 +22,16 @@ class Memory(msgspec.Struct, frozen=True):
 
     edition: Annotated[int, msgspec.Meta(ge=0, lt=1 << 62)] = 0
     version: Annotated[int, msgspec.Meta(ge=0)] = 0
+    budgets: Annotated[bytes, msgspec.Meta(max_length=1 << 16)] = b""  # as in `History`
+
+
+class Budgets(msgspec.Struct, frozen=True):
+    """What bounded the probes in one edition, apart from the blocklist."""
+
+    edition: int
+    parts: Parts
+    time: float  # Unix time, since editions from both sides of a restore have no order
+    fleet: tuple[int, ...]  # the names of its generations
 
 
 class Kept(msgspec.Struct, frozen=True):
@@ -42,6 +52,7 @@ class History(msgspec.Struct, frozen=True):
     editions: tuple[int, ...] = ()  # the last ones, in order
     version: int = 0  # no later round has this number or a lower one
     revision: int = 0  # differs if the inputs may have changed since the last edition
+    budgets: bytes = b""  # that edition's, signed
 
     def has(self, edition: int) -> bool:
         is_too_old = len(self.editions) == KEPT_EDITIONS and edition < self.editions[0]
@@ -52,8 +63,10 @@ class History(msgspec.Struct, frozen=True):
 
     def added_to(self, memory: Memory) -> Memory:
         """An edition that this history lacks is not forgotten."""
-        editions = self.editions if self.has(memory.edition) else ()
-        return Memory(max((memory.edition, *editions)), max(memory.version, self.version))
+        version = max(memory.version, self.version)
+        if not self.has(memory.edition):
+            return Memory(memory.edition, version, memory.budgets)
+        return Memory(max((memory.edition, *self.editions)), version, self.budgets)
 
 
 def last_editions(editions: Iterable[int]) -> tuple[int, ...]:

@@ -29,7 +29,16 @@ from hopfleet.net.identity import (
     worker_file,
 )
 from hopfleet.net.network import LOOPBACK
-from hopfleet.net.tokens import WEBHOOK_PREFIX, Scope, accepted_tokens, token_file, webhook_file
+from hopfleet.net.tokens import (
+    WEBHOOK_PREFIX,
+    Scope,
+    accepted_tokens,
+    digest_of,
+    read_revoked,
+    revoked_file,
+    token_file,
+    webhook_file,
+)
 
 # Wide, so that a stepped wall clock cannot shut a machine out.
 NOT_BEFORE = datetime(1970, 1, 1, tzinfo=UTC)
@@ -75,6 +84,35 @@ def make_credentials(
         names = [_host_name(host) for host in dict.fromkeys([LOOPBACK, *hosts])]
         durable.replace(etcd_trust_file(directory), etcd.certificate.public_bytes(_PEM))
         durable.replace(etcd_file(directory), etcd.issue("member", names, serves=True))
+
+
+def revoke(directory: Path, name: Path) -> list[str]:
+    """List one file as revoked, and delete it. Return the agent to issue it for again, if any."""
+    path = (directory / name).resolve()
+    directory, agents = directory.resolve(), []
+    is_token = path in (token_file(directory, Scope.READ), token_file(directory, Scope.TRACE))
+    certificates = operator_file(directory), worker_file(directory), *directory.glob("agents/*.pem")
+    if not ((is_token or path in certificates) and path.exists()):
+        raise InputError(
+            f"--revoke takes read.token, api.token, operator.pem, worker.pem or agents/NAME.pem, "
+            f"which {directory} must have"
+        )
+    if is_token:
+        secret = path.read_bytes().strip()
+    else:
+        _Authority(directory / "authority" / "fleet.pem", issued=path)  # or none could replace it
+        try:
+            certificate = x509.load_pem_x509_certificate(path.read_bytes())
+        except ValueError:
+            raise InputError(f"{path}: not usable as credentials") from None
+        names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+        holders = map(Peer.from_uri, names.get_values_for_type(x509.UniformResourceIdentifier))
+        agents = [each.name for each in holders if each.role is Role.AGENT]
+        secret = certificate.public_bytes(serialization.Encoding.DER)
+    digests = sorted({*read_revoked(directory), digest_of(secret)})
+    durable.replace(revoked_file(directory), "".join(f"{each}\n" for each in digests).encode())
+    path.unlink()
+    return agents
 
 
 def check_etcd_host(directory: Path, host: str) -> None:

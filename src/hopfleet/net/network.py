@@ -15,6 +15,7 @@ from typing import Protocol
 
 from hopfleet.core.errors import InputError
 from hopfleet.net.identity import SERVER_NAME, Peer
+from hopfleet.net.tokens import digest_of, read_revoked
 
 LOOPBACK = "127.0.0.1"
 LISTEN_VARIABLE = "HOPFLEET_LISTEN"  # the address to bind, where that is not the one that is called
@@ -105,8 +106,8 @@ class Network(Protocol):
     async def connect(self, address: str, protocol: asyncio.Protocol) -> None:
         """Raise OSError unless a coordinator answers."""
 
-    def identify(self, transport: asyncio.BaseTransport) -> Peer:
-        """Who is at the other end of an accepted connection."""
+    def identify(self, transport: asyncio.BaseTransport) -> Peer | None:
+        """Who is at the other end of an accepted connection. None if it is revoked."""
 
     def round_trip_s(self, transport: asyncio.BaseTransport) -> float:
         """The network's part in it, whatever the load on either end."""
@@ -118,6 +119,7 @@ class TlsNetwork:
     def __init__(self, credentials: Path) -> None:
         self._credentials = credentials
         self._client_context = tls_context(credentials)
+        self._revoked = read_revoked(credentials.parent)
 
     @cached_property
     def _server_context(self) -> ssl.SSLContext:
@@ -154,7 +156,10 @@ class TlsNetwork:
             ssl_handshake_timeout=HANDSHAKE_S,
         )
 
-    def identify(self, transport: asyncio.BaseTransport) -> Peer:
+    def identify(self, transport: asyncio.BaseTransport) -> Peer | None:
+        certificate = transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
+        if digest_of(certificate) in self._revoked:
+            return None
         return Peer.from_uri(dict(transport.get_extra_info("peercert")["subjectAltName"])["URI"])
 
     def round_trip_s(self, transport: asyncio.BaseTransport) -> float:

@@ -100,7 +100,9 @@ class _Connection(Framer):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
         server = self._server
-        self._peer = peer = server._network.identify(transport)
+        if (peer := server._network.identify(transport)) is None:
+            return self.transport.abort()
+        self._peer = peer
         server._connections.add(self)
         server._by_peer[peer] += 1
         # A handshake can outlast the listener.

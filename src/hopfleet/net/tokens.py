@@ -5,6 +5,7 @@ import hmac
 import secrets
 from base64 import b64decode
 from enum import IntEnum
+from itertools import count
 from pathlib import Path
 
 from hopfleet.core.errors import InputError
@@ -50,8 +51,27 @@ def webhook_key(directory: Path) -> bytes:
 
 
 def accepted_tokens(directory: Path) -> dict[bytes, Scope]:
-    """The readers' token is derived from the other, so a server needs only that one's file."""
-    path = token_file(directory, Scope.TRACE)
+    """The readers' token is the first of a chain from the other that is not revoked, so a server
+    needs no file of it."""
+    path, revoked = token_file(directory, Scope.TRACE), read_revoked(directory)
     if not (path.exists() and (token := path.read_bytes().strip())):
         return {}
-    return {token: Scope.TRACE, hmac.digest(token, b"read", "sha256").hex().encode(): Scope.READ}
+    if digest_of(token) in revoked:
+        raise InputError(f"{path} is revoked; replace it with the new one")
+    chain = (hmac.digest(token, b"read" + b"+" * n, "sha256").hex().encode() for n in count())
+    readers = next(each for each in chain if digest_of(each) not in revoked)
+    return {token: Scope.TRACE, readers: Scope.READ}
+
+
+def revoked_file(directory: Path) -> Path:
+    return directory / "revoked.txt"
+
+
+def read_revoked(directory: Path) -> set[str]:
+    """The digests of shared tokens and of certificates."""
+    try:
+        return set((path := revoked_file(directory)).read_text("utf-8-sig").split())
+    except FileNotFoundError:
+        return set()
+    except (OSError, ValueError) as error:
+        raise InputError(f"{path}: {getattr(error, 'strerror', error)}") from None

@@ -17,6 +17,7 @@ SILENT_S = 1.5  # after which a line or a trunk is not relied on
 MOST_ROWS = 4_096  # probes or results, at which a message leaves at once
 ROW_BYTES = 64  # roughly
 MAX_TRUNK_BYTES = 16 << 20
+MAX_BLOCKLIST_BYTES = 40 << 20  # a million prefixes
 
 T = TypeVar("T")
 
@@ -68,6 +69,14 @@ class Blocks(msgspec.Struct):
     edition: Edition
     prefixes: bytes  # in MessagePack, so that a replica encodes them once for all agents
     is_whole: bool = True  # or else another piece follows
+    signature: bytes = b""  # of the whole
+
+
+class Swap(msgspec.Struct):
+    """Of blocklists that the fleet has forgotten, between an agent and a replica."""
+
+    has: set[int]  # their editions
+    given: Blocks | None = None  # one that the other lacks
 
 
 LINE = Method("line", list[Parcel[Ask]], Delivery[Grant], callers={Role.AGENT})
@@ -87,6 +96,7 @@ BLOCKS: Method[Enquiry, Blocks | None] = Method(
     callers={Role.AGENT, Role.COORDINATOR},
 )
 KEPT = Method("kept", History, set[Kept])
+SWAP = Method("swap", Swap, Swap, callers={Role.AGENT}, max_bytes=MAX_BLOCKLIST_BYTES)
 # An agent hands in the revocations that it keeps, unread, and gets those that it should keep.
 REVOCATIONS = Method("revocations", bytes, bytes, callers={Role.AGENT})
 

@@ -90,14 +90,16 @@ class Descent(msgspec.Struct, frozen=True):
     ancestors: tuple[int, ...] = ()  # their names; none unless a restore began it
     founded: int = 0
 
-    def is_kin_of(self, other: "Descent") -> bool:
-        return not {*self.names, *self.ancestors}.isdisjoint(other.names + other.ancestors)
+    @property
+    def line(self) -> set[int]:
+        """Those of any two generations of one fleet meet."""
+        return {*self.names, *self.ancestors}
 
     def is_ended_by(self, other: "Descent") -> bool:
         if not (self.names and other.ancestors) or {*self.names} & {*other.names}:
             return False
         is_later = not other.names or other.founded > self.founded
-        return bool({*self.names} & {*other.ancestors}) or (is_later and self.is_kin_of(other))
+        return bool(self.line & other.line if is_later else {*self.names} & other.line)
 
 
 class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
