@@ -21,4 +21,5 @@ Writers say which generation they first heard from, so a shard that outlives a r
 A start waits for the others' answers only until they make a majority or have failed, so a lone replica still serves its errors.
 
 ## What is left
-A replica of an earlier release does not ask before it takes a seat in etcd. A whole old majority that reaches none of the restored replicas runs on as a fleet of its own.
+A replica of an earlier release does not ask before it takes a seat in etcd. A whole old majority that reaches none of the restored replicas runs on as a fleet of its own, until the cut heals.
+That has no cure: to itself it is a majority whose minority is down, which must go on. Agents could carry the word across, but then a trial restore that one agent was pointed at would retire the true fleet.

@@ -10,7 +10,7 @@ Prometheus needed `operator.pem` to check the server, and that file has a key th
 | a second random token | every replica needs a new file |
 | **a token derived from `api.token`, and the authority's certificate alone** | built. `hopfleet credentials` makes both without the authority's key, and replicas need nothing new |
 
-The price is that the readers' token cannot be replaced alone. The server looks tokens up in a table of scopes (`net/tokens.py`), so named tokens
+The price is that the readers' token could not be replaced alone, [at first](bugs/shared-credentials-could-not-be-revoked.md). The server looks tokens up in a table of scopes (`net/tokens.py`), so named tokens
 from the store would only add rows, and a scope for commands one more value.
 
 ## Test

@@ -4,8 +4,8 @@
 
 **Cause.** Nothing recorded how long a log was.
 
-**Fix.** A clean stop records each segment's end. A record that a majority had then, and that nobody has now, is lost like any other.
+**Fix.** A replica syncs a segment's new end to a file of its own, after the record and before it confirms that. A record that a majority had confirmed, and that nobody has now, is lost like any other.
 
-**Left.** After a crash of all replicas, a bad last record is what a power cut leaves. Taking it for a loss would set a round aside after an ordinary power cut.
+At first only a clean stop recorded the ends, which left out crashes. A mark behind the record would share its sector, and go with it.
 
-**Test.** `test_so_does_a_last_record_that_is_damaged_everywhere` in `tests/store/test_restores.py`. **Cost:** none.
+**Test.** `test_so_does_a_last_record_that_is_damaged_everywhere` in `tests/store/test_restores.py`, and the next. **Cost:** a second fsync for each record.

@@ -9,6 +9,6 @@ A probe beyond the cap was answered like one whose agent is away.
 After four that got no further, the shard runs no planner, and only saves what agents still hold. Targets that were not finished end as `abandoned`, and so does one that the cap left without an end.
 `status` names an unfinished shard that has sent nothing for five minutes. Going on in the same process was not tried, since half an update can give wrong answers.
 
-**Left.** A keeper that always crashes still holds the round up. `status` reports the stall, and `round cancel` publishes what is saved.
+[The keeper](keeper-crashed-without-end.md) had the same fault.
 
 **Tests.** `tests/shard/test_crashes.py`, and `test_a_round_ends_although_its_planners_always_crash` in `tests/fleet/test_mishaps.py`. **Cost:** a shard that has crashed reads its log once before it ends.

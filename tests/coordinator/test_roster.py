@@ -4,17 +4,20 @@ import asyncio
 import shutil
 from contextlib import closing
 from itertools import product
+from types import SimpleNamespace
 
 import pytest
 
 from hopfleet.coordinator.config import read_config
 from hopfleet.coordinator.greetings import Basis
+from hopfleet.coordinator.replica import _Replica
 from hopfleet.coordinator.roster import Roster, admit
+from hopfleet.coordinator.state import State, encode_state
 from hopfleet.coordinator.stored_set import store_list
 from hopfleet.core.errors import InputError
 from hopfleet.net import Server
 from hopfleet.store.disk import Disk, mark_restored
-from hopfleet.store.marks import Marks
+from hopfleet.store.marks import Descent, Marks
 from tests.support.known import known_issue
 from tests.support.network import Switch
 from tests.support.simulated_loop import simulate
@@ -224,3 +227,25 @@ def test_one_that_founded_a_fleet_alone_stops_when_the_others_return(start, foun
 def test_nor_does_it_run_while_they_are_down(start, founded, tmp_path):
     shutil.rmtree(tmp_path / "a")
     assert start(a="a") != [RUNS]
+
+
+@pytest.mark.parametrize(
+    ("written_by", "leads"),
+    [
+        (Descent(), True),
+        (Descent((5,), (1,), 5), True),
+        (Descent((4,), (1,), 4), True),
+        (Descent((9,), (8,), 9), True),
+        (Descent((6,), (1, 5), 6), False),
+        (Descent((6,), (1,), 6), False),
+    ],
+    ids=["the first", "its own", "an earlier", "another fleet", "its heir", "a later"],
+)
+def test_a_removed_replica_does_not_lead_in_the_new_control_store(written_by, leads):
+    ours = Marks(names=frozenset({5}), is_named=True, former=frozenset({1}), founded=5)
+    record = encode_state(State(descent=written_by))
+    replica = SimpleNamespace(
+        _view=SimpleNamespace(mirror=SimpleNamespace(get=lambda _: asyncio.sleep(0, record))),
+        _roster=SimpleNamespace(own=SimpleNamespace(generation=ours)),
+    )
+    assert simulate(_Replica._is_record_ours(replica)) == leads

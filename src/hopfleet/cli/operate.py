@@ -104,7 +104,7 @@ def round_(
     """Start, pause, resume or cancel a round, or reload its files.
 
     A cancelled round publishes what it has saved. A reload takes the files of the replica where
-    they were edited. Budgets and the blocklist apply at once, new vantages once the shards have
+    they were edited. Budgets and the blocklist apply within 4 s, new vantages once the shards have
     restarted, and targets from the next round. Only a reload lifts a block or raises a budget,
     and it says so. With --api it needs no certificate, but a HOPFLEET_TOKEN that may operate.
     """
