@@ -2,6 +2,9 @@
 
 import asyncio
 from contextlib import closing
+from functools import cache
+from pathlib import Path
+from tempfile import TemporaryDirectory
 from types import SimpleNamespace
 
 import msgspec
@@ -14,6 +17,7 @@ from hopfleet.core.history import History
 from hopfleet.core.job import Edition
 from hopfleet.inputs import parse_prefix
 from hopfleet.net import Client, Role, Server
+from hopfleet.net.authority import make_credentials
 from hopfleet.relay.calls import KEPT, Blocks
 from tests.support.network import Switch
 from tests.support.simulated_loop import simulate
@@ -22,7 +26,14 @@ PREFIXES = {name: parse_prefix(f"3fff:{name}::/32") for name in "abc"}
 PREFIXES["*"] = parse_prefix("3fff::/20")
 
 
-def live(path, edition, names, replaces=(), beside=None, key=b"key"):
+@cache
+def seals_of(fleet):
+    with TemporaryDirectory() as folder:
+        make_credentials(Path(folder))
+        return Seals(Path(folder), "blocklists")
+
+
+def live(path, edition, names, replaces=(), beside=None, fleet="ours"):
     """One life of an agent under that blocklist: what it blocks, and what it reports as kept."""
     history, switch = History(revision=edition), Switch()
     blocks = Blocks(
@@ -32,7 +43,7 @@ def live(path, edition, names, replaces=(), beside=None, key=b"key"):
     async def run():
         view = SimpleNamespace(state=SimpleNamespace(history=history, latest_round=1))
         server = Server(switch.network("a"))
-        lists = blocklists.Blocklists(view, lambda _: asyncio.sleep(0, blocks), Seals(key))
+        lists = blocklists.Blocklists(view, lambda _: asyncio.sleep(0, blocks), seals_of(fleet))
         lists.mount(server)
         address, guard = await server.listen("a:1"), Guard(path)
         relays = [Client(switch.network("oslo", Role.AGENT), each) for each in ("dead:1", address)]
@@ -88,5 +99,5 @@ def test_a_damaged_or_unwritable_file_stops_no_agent(path, caplog):
 
 def test_an_agent_that_never_heard_of_it_gets_it_if_the_fleet_had_signed_it(path):
     assert live(None, 1, "a", beside=path)[0] == "ab"
-    assert live(None, 1, "a", beside=path, key=b"another")[0] == "a"
+    assert live(None, 1, "a", beside=path, fleet="another")[0] == "a"
     assert live(None, 3, "a", (1, 2), beside=path)[0] == "a"

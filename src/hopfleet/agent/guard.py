@@ -21,7 +21,7 @@ from hopfleet.core.blocklist import Blocklist
 from hopfleet.core.history import MAX_KEPT, History, Kept, Memory
 from hopfleet.core.job import Edition, Prefix
 from hopfleet.net import Client, RpcError, Unavailable
-from hopfleet.relay.calls import BLOCKS, REVOCATIONS, SWAP, Blocks, Enquiry, Swap
+from hopfleet.relay.calls import BLOCKS, CHECKSUM_BYTES, REVOCATIONS, SWAP, Blocks, Enquiry, Swap
 
 RETRY_S = 0.5
 REPORT_S = 5.0  # between reports of blocks that the fleet lacks
@@ -62,7 +62,7 @@ class Guard:
             self._has_news.set()
 
     def hear_of_revocations(self, checksum: int | None) -> None:
-        if checksum not in (None, zlib.crc32(self._revocations)):
+        if checksum not in (None, int.from_bytes(self._revocations[:CHECKSUM_BYTES])):
             self._has_other_revocations.set()
 
     def knows(self, history: History | None) -> bool:

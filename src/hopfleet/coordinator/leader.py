@@ -63,7 +63,7 @@ class Leader:
         self._view, self._tenure, self._children = view, tenure, children
         self._config, self._store = view.config, view.store
         self._catalogue = Catalogue(view.store)
-        self._seals = Seals.of(view.config.credentials, "budgets")
+        self._seals = Seals(view.config.credentials, "budgets")
         self._state = State()
         self._changing = asyncio.Lock()  # held only to write, so a pause waits behind no chore
         self._loading = asyncio.Lock()  # one loader at a time

@@ -101,10 +101,8 @@ class _Replica:
         self._looker = ThreadPoolExecutor(1)  # a disk that hangs takes up the shared threads
         self._roster = Roster(config, name, self._view.network, Basis.ADMITTED)
         self._growth = Growth(config, self._roster)
-        seals, is_restored = (
-            partial(Seals.of, config.credentials),
-            self._roster.own.generation.is_restored,
-        )
+        seals = partial(Seals, config.credentials)
+        is_restored = self._roster.own.generation.is_restored
         self._revocations = Revocations(self._view.store, seals("revocations"), is_restored)
         read = partial(self._aside, "blocklist", read_blocks)
         self._blocklists = Blocklists(self._view, read, seals("blocklists"))

@@ -1,32 +1,55 @@
-"""Signs what agents keep for a fleet that goes back in time, so that none can make it up."""
+"""Signs what agents keep for a fleet that goes back in time, so that none can make it up.
 
-import hmac
+A signature brings its certificate along, since the restored replicas may have been issued another.
+"""
+
+from contextlib import suppress
 from pathlib import Path
-from typing import Self
 
-from hopfleet.net import coordinator_file
+import msgspec
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
 
-_SIGNATURE_BYTES = 32
+from hopfleet.net import Role, coordinator_file
+from hopfleet.net.authority import holder_of
+
+_ALGORITHM = ec.ECDSA(hashes.SHA256())
+_FLAWS = ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm, x509.InvalidVersion
+
+_decode_pair = msgspec.msgpack.Decoder(tuple[bytes, bytes]).decode
 
 
 class Seals:
-    def __init__(self, key: bytes) -> None:
-        self._key = key
-
-    @classmethod
-    def of(cls, credentials: Path, purpose: str) -> Self:
-        """By a secret that all replicas have, and that is in no backup."""
-        return cls(coordinator_file(credentials).read_bytes() + purpose.encode())
+    def __init__(self, credentials: Path, purpose: str) -> None:
+        text = coordinator_file(credentials).read_bytes()
+        key = serialization.load_pem_private_key(text, password=None)
+        assert isinstance(key, ec.EllipticCurvePrivateKey)
+        own, *_, self._authority = x509.load_pem_x509_certificates(text)
+        self._key, self._certificate = key, own.public_bytes(serialization.Encoding.DER)
+        self._purpose = f"hopfleet {purpose}\0".encode()
 
     def signature(self, body: bytes) -> bytes:
-        return hmac.digest(self._key, body, "sha256")
+        proof = self._key.sign(self._purpose + body, _ALGORITHM)
+        return msgspec.msgpack.encode((self._certificate, proof))
 
     def has_signed(self, body: bytes, signature: bytes) -> bool:
-        return hmac.compare_digest(signature, self.signature(body))
+        """Whether any replica under this authority has."""
+        with suppress(*_FLAWS):
+            encoded, proof = _decode_pair(signature)
+            certificate = x509.load_der_x509_certificate(encoded)
+            certificate.verify_directly_issued_by(self._authority)
+            if isinstance(key := certificate.public_key(), ec.EllipticCurvePublicKey):
+                key.verify(proof, self._purpose + body, _ALGORITHM)
+                return holder_of(certificate).role is Role.COORDINATOR
+        return False
 
     def sealed(self, body: bytes) -> bytes:
-        return self.signature(body) + body
+        return msgspec.msgpack.encode((body, self.signature(body)))
 
     def opened(self, sealed: bytes) -> bytes | None:
-        signature, body = sealed[:_SIGNATURE_BYTES], sealed[_SIGNATURE_BYTES:]
-        return body if self.has_signed(body, signature) else None
+        with suppress(ValueError):
+            if self.has_signed(*(pair := _decode_pair(sealed))):
+                return pair[0]
+        return None

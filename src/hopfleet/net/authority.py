@@ -105,14 +105,18 @@ def revoke(directory: Path, name: Path) -> list[str]:
             certificate = x509.load_pem_x509_certificate(path.read_bytes())
         except ValueError:
             raise InputError(f"{path}: not usable as credentials") from None
-        names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
-        holders = map(Peer.from_uri, names.get_values_for_type(x509.UniformResourceIdentifier))
-        agents = [each.name for each in holders if each.role is Role.AGENT]
+        agents = [holder.name] if (holder := holder_of(certificate)).role is Role.AGENT else []
         secret = certificate.public_bytes(serialization.Encoding.DER)
     digests = sorted({*read_revoked(directory), digest_of(secret)})
     durable.replace(revoked_file(directory), "".join(f"{each}\n" for each in digests).encode())
     path.unlink()
     return agents
+
+
+def holder_of(certificate: x509.Certificate) -> Peer:
+    names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+    (uri,) = names.get_values_for_type(x509.UniformResourceIdentifier)
+    return Peer.from_uri(uri)
 
 
 def check_etcd_host(directory: Path, host: str) -> None:

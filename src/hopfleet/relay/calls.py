@@ -99,6 +99,7 @@ KEPT = Method("kept", History, set[Kept])
 SWAP = Method("swap", Swap, Swap, callers={Role.AGENT}, max_bytes=MAX_BLOCKLIST_BYTES)
 # An agent hands in the revocations that it keeps, unread, and gets those that it should keep.
 REVOCATIONS = Method("revocations", bytes, bytes, callers={Role.AGENT})
+CHECKSUM_BYTES = 4  # with which they begin, since no two signatures are alike
 
 # A line and a trunk for a relay, which opens nothing that it carries.
 SEALED_LINE = Method(LINE.name, list[Parcel[Raw]], Delivery[Raw], callers=LINE.callers)
