@@ -93,3 +93,12 @@ def test_a_replica_shows_its_full_disk_and_outlasts_it(site):
     fleet.until(lambda status: status.replicas[0].state == "up")
     fleet.round("start")
     assert fleet.replicas["a"].poll() is None
+
+
+def test_no_round_starts_without_room_to_spare(site):
+    (ballast := site.small_disk("data", 300)).write_bytes(bytes(100 << 20))
+    fleet = Deployment(site, "a", "embedded", every_hours=1)
+    assert "rounds wait until there is room" in fleet.round("start", status=1)
+    assert not fleet.client.status().round
+    ballast.unlink()
+    fleet.until(lambda status: status.round)

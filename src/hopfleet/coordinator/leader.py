@@ -28,7 +28,7 @@ from hopfleet.coordinator.state import (
     read_record,
     state_in,
 )
-from hopfleet.coordinator.status import ask_replicas, ask_shards
+from hopfleet.coordinator.status import ask_replicas, ask_shards, is_cramped, lack_of_room
 from hopfleet.coordinator.view import View
 from hopfleet.core.errors import HopfleetError, InputError, complaint
 from hopfleet.core.history import MAX_KEPT, Budgets, Kept, last_editions, next_edition
@@ -101,6 +101,8 @@ class Leader:
             self._check_idle()
             async with self._loading:
                 self._check_idle()
+                if reason := await self._lack_of_room():
+                    raise Refused(reason)
                 await self._open_round(unless_paused=False)
         elif command is Command.RELOAD:
             async with self._loading:
@@ -113,6 +115,8 @@ class Leader:
         else:
             paused = partial(self._paused, command is Command.PAUSE)
             await self._change(_cancelled if command is Command.CANCEL else paused)
+            if command is Command.CANCEL and self._state.round and self._state.round.unbuilt:
+                notes = ("Its builders kept failing, so the map will have only hop results.",)
             try:
                 await asyncio.wait_for(self._save_orders(), SAVE_S)
             except TimeoutError:
@@ -209,6 +213,8 @@ class Leader:
             elif state.phase is Phase.PROBING:
                 if self._view.state.duty == state.duty and await self._view.all_done():
                     await self._change(partial(_finished, state.latest_round))
+            elif self._round_is_due() and await self._lack_of_room():
+                await asyncio.sleep(RETRY_S)
             elif self._round_is_due():
                 async with self._loading:
                     if self._round_is_due():
@@ -287,6 +293,12 @@ class Leader:
             return not state.has_made(self._config.only_round) and not state.failure
         start = state.next_start(self._schedule.every_s)
         return start is not None and time.time() >= start
+
+    async def _lack_of_room(self) -> str | None:
+        """`hopfleet map` does not wait, and ends once its disk is full."""
+        healths = [] if self._config.only_round else await ask_replicas(self._view)
+        is_lacking = 2 * sum(map(is_cramped, healths)) > len(healths)
+        return lack_of_room(self._config.replicas, healths) if is_lacking else None
 
     async def _open_due_round(self) -> None:
         number = self._state.next_round
@@ -367,15 +379,17 @@ class Leader:
         """Step down, unless no other replica is left to try."""
         round = self._state.round
         assert round
-        crashed = {*round.crashed, *[self._view.replica] * isinstance(error, Crashed)}
-        healths = zip(self._config.replicas, await ask_replicas(self._view), strict=True)
-        able = {
-            each.name for each, health in healths if health.state == "up" and not health.trouble
+        healths = dict(zip(self._config.names, await ask_replicas(self._view), strict=True))
+        able = {name for name, each in healths.items() if each.state == "up" and not each.trouble}
+        has_room = not is_cramped(healths[self._view.replica])  # without, a library may crash
+        is_failing = has_room and isinstance(error, Crashed | Died | InputError)
+        crashed = {
+            *round.crashed,
+            *[self._view.replica] * (has_room and isinstance(error, Crashed)),
         }
+        noted = partial(State.with_round, crashed=tuple(sorted(crashed)), is_failing=is_failing)
         stuck = f"the map of round {round.number} cannot be built: {error}"
-        await self._change(
-            lambda state: replace(state.with_round(crashed=tuple(sorted(crashed))), stuck=stuck)
-        )
+        await self._change(lambda state: replace(noted(state), stuck=stuck))
         if able - crashed or round.unbuilt or 2 * len(crashed) <= len(self._config.replicas):
             raise error
         log.error("%s. Only its hop results will be published.", stuck)
@@ -472,7 +486,9 @@ def _finished(number: int, state: State) -> State:
 
 
 def _cancelled(state: State) -> State:
-    if state.phase is Phase.SEALED and state.stuck:
+    if state.round and state.phase is Phase.SEALED and state.stuck:
+        if not state.round.is_failing:
+            raise Refused(f"no round is probing, and the fleet keeps trying, but {state.stuck}")
         return state.with_round(unbuilt="it was cancelled while its builders kept failing")
     if state.phase is not Phase.PROBING:
         raise Refused("no round is probing")

@@ -68,6 +68,7 @@ class Round(msgspec.Struct, frozen=True):
     tallies: dict[int, Tally] = {}  # by shard; they stand in for one that is slow or being replaced
     lost: bool = False  # it has no map, or no replica has a sound copy of that
     crashed: tuple[str, ...] = ()  # the replicas whose builders crashed on it
+    is_failing: bool = False  # the last builder failed, and not for its disk
     unbuilt: str | None = None  # why it gets no whole map
     is_owed: bool = False  # a restore ended one unfinished, so the next begins at once in its place
 

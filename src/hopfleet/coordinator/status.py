@@ -180,12 +180,16 @@ def flapping(shards: Sequence[ShardStatus]) -> str | None:
     return f"agents keep restarting or losing touch within seconds: {names[0]}{more}"
 
 
+def is_cramped(health: calls.Health) -> bool:
+    free = health.disk_free_bytes
+    return health.state == "disk full" or (free is not None and free < ROOM_BYTES)
+
+
 def lack_of_room(replicas: Sequence[Replica], healths: Sequence[calls.Health]) -> str | None:
     """Why no map can be published, if disks are what leaves the fleet without a majority."""
     full, sound = [], 0
     for replica, health in zip(replicas, healths, strict=True):
-        free = health.disk_free_bytes
-        if health.state == "disk full" or (free is not None and free < ROOM_BYTES):
+        if is_cramped(health):
             full.append(replica.name)
         else:
             sound += health.state == "up"
