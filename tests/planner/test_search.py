@@ -47,7 +47,7 @@ def test_a_hot_routers_links_get_fewer_flows_and_least_if_they_cross_a_silence()
     near, far = (graph.interface(address(name)) for name in "ab")
     direct, gap = ([graph.link(near, far, between).arc] for between in ((), (None,)))
     assert flows_due(direct) == flows_due(gap) == stopping_point(1)
-    far.node.price = 1 + constants.HEAT_PRICE
+    far.node.search_price = 1 + constants.HEAT_PRICE
     assert flows_due(gap) < 1 < stopping_point(1) / 2 < flows_due(direct) < stopping_point(1)
 
 
@@ -68,7 +68,7 @@ def stretch(networks=()):
 def test_twice_the_cost_is_worth_one_flow_less_and_a_router_without_room_gets_none():
     link, flows = stretch()
     assert flows(2) == pytest.approx(flows() - 1)
-    link.far.node.price = 1 + constants.HEAT_PRICE
+    link.far.node.search_price = 1 + constants.HEAT_PRICE
     assert flows(effort.CARE) < 1
 
 

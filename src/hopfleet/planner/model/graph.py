@@ -34,6 +34,7 @@ class Node:
         "is_tentative",
         "key",
         "price",
+        "search_price",
         "searches",
         "taken",
         "trees",
@@ -51,6 +52,7 @@ class Node:
         self.ways_in: list[Node] = []  # the same, for forecasts: a set is slow to go through
         self.version = 0  # of `arcs` and their twins
         self.price = 1.0  # of a reply
+        self.search_price = 1.0  # of one that may show a link
         self.trees = 0  # routing classes that pass it
         self.searches = 0  # of stretches that begin here
         self.taken = _NONE_TAKEN  # by earlier tree: the number of its arc from here
@@ -279,6 +281,7 @@ class Graph:
         self.moves.append(old)
         old._is_shared = None
         node.price = max(node.price, old.price)
+        node.search_price = max(node.search_price, old.search_price)
         for interface in interfaces:
             old.interfaces.remove(interface)
             node.interfaces.append(interface)

@@ -25,6 +25,7 @@ NEAR_END = 6  # hops
 CARE = 10  # times the worth and the patience, while the routers have replies to spare
 
 HOPELESS = 24  # flows for each that passes a router, beyond which another tree must find it
+RARE = 12  # of those, beyond which new addresses seldom get there
 GROWTH, WIDEST_WAVE = 2, 1_024
 
 
@@ -36,7 +37,7 @@ def stopping_point(known: int) -> int:
 
 def flows_due(bundle: list[Arc]) -> float:
     """The flows that it deserves. Past a silent router there are only branches to find."""
-    price = bundle[0].far.price
+    price = bundle[0].far.search_price
     effort = 1 / price if bundle[0].between else max(math.pow(price, -ARC_THRIFT), LEAST_EFFORT)
     return effort * stopping_point(width(bundle))
 
@@ -69,7 +70,9 @@ def worth_for_paths(tree: Tree, arc: Arc, prefixes: float) -> float:
 def flows_worth(arcs: list[Arc], worth: float) -> float:
     """Each flow halves the chance that a branch beside a single link is still unseen. So twice
     the worth, or half the price, is one more flow."""
-    price = max(max([arc.far.price for arc in arcs]) ** STRETCH_THRIFT, arcs[0].near.price)
+    price = max(
+        max([arc.far.search_price for arc in arcs]) ** STRETCH_THRIFT, arcs[0].near.search_price
+    )
     if worth < 2 * price:
         return 0
     # A branch beside a bundle is often a bundle too, and so draws more than one link's share.
@@ -85,6 +88,10 @@ class Aim:
     hits: int = 0
     promise: float = 1  # links that may still be found, and no fewer than have been
     waste: float = 0.0  # what the others paid for heat
+
+    @property
+    def is_rare(self) -> bool:
+        return self.sent > RARE * (self.hits + 1)
 
     def wave(self, lacking: float) -> int:
         """How many to send now. The first ones are few, and show what the others will cost."""

@@ -1,7 +1,7 @@
 """The MDA's search for further next hops, done once in the fleet for each stretch of routers."""
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import cycle, islice
@@ -59,6 +59,7 @@ class Search:
         self._tallies: dict[Node, _Tally] = {}
         self._explained = Counter[int]()  # flows of each vantage
         self._hits_roamed: set[bool] = set()
+        self._passers = defaultdict[tuple[Node, int], list[Address]](list)  # targets, by vantage
         self._revisited: set[Node] = set()
         self._judged: set[Arc] = set()
         self._endless = tree.destination.endless
@@ -316,6 +317,9 @@ class Search:
         # Most do, while no other has got through.
         roam = bool(tracer.random.getrandbits(3)) != (self._hits_roamed == {False})
         flow = tracer.flow(self._tree, vantage, roam=roam)
+        # Many balancers hash only addresses, and let each further flow to one take the same way.
+        if aimed.is_rare and (targets := self._passers.get((aimed.at.node, vantage))):
+            flow.target, flow.drawn = tracer.random.choice(targets), None
         if aimed.at.node in await self._follow(aimed, flow, hop):
             aimed.hits += 1
             self._hits_roamed.add(roam)
@@ -343,7 +347,7 @@ class Search:
 
     def _surcharge(self, flow: Flow, result: Result) -> float:
         if reply := self._tracer.hear(flow, result):
-            return reply.node.price - 1
+            return reply.node.search_price - 1
         if result.outcome is not Outcome.TIME_EXCEEDED:
             return 0
         return self._toll(THE_TARGET if result.responder == flow.target else result.responder) - 1
@@ -378,6 +382,8 @@ class Search:
                 for node in [link.near.node for link in links]:
                     if node not in passed and node in tallies:
                         tallies[node].passed += 1
+                    if node not in passed:
+                        self._passers[node, flow.vantage].append(flow.target)
                     passed.add(node)
                     if self._is_endless(node):
                         self._endless.add(node)

@@ -169,8 +169,11 @@ class Tracer:
 
     def price(self, node: Node) -> float:
         if node.interfaces:
-            heat = self.prober.heat(node.interfaces[0].address)
+            heat = self.prober.heat(address := node.interfaces[0].address)
             node.price = 1 + constants.HEAT_PRICE * heat * heat
+            # A small round has a hottest router too, but that does not hold it up.
+            heat = min(heat, self.prober.load_s(address) / LEAST_SEARCH_LOAD_S)
+            node.search_price = 1 + constants.HEAT_PRICE * heat * heat
             if node.price > 1.2:
                 self._dear.add(node)
         return node.price
