@@ -3,7 +3,6 @@ each gets the other's ways on, and the shorter way puts a silence where a router
 
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fragments, PortReply, Source
-from tests.support.known import known_issue
 from tests.support.scripted import Round
 
 
@@ -24,6 +23,5 @@ def test_routers_that_share_two_loopbacks_keep_their_own_ways(tmp_path):
     check_own_ways(tmp_path, port_reply=PortReply.PROBED)
 
 
-@known_issue("Like routers with shared neighbours")
 def test_so_do_two_that_answer_alias_probes_alike(tmp_path):
     check_own_ways(tmp_path)

@@ -67,9 +67,10 @@ def find_nodes(index: ix.Index, identity: Array, ends: Array, views: Array) -> A
     is_ingress &= ~_may_be_exchange(index, near, far)[after]
     router = _joined(kinds.router, a[is_ingress], b[is_ingress])
     generous = _joined(generous, np.arange(len(router)), identity)
-    alike = _alike(router[near], far, generous, (gap == 0) & np.isin(far, after))
+    a, b = _alike(router[near], far, generous, (gap == 0) & np.isin(far, after))
+    agree = ~_are_routed_apart(index, router, generous, a, b)
     # Last hops stay apart. Two that one tree ends at may each serve prefixes of their own too.
-    router = _joined(router, *alike)
+    router = _joined(router, a[agree], b[agree])
 
     a, b = _reply_sources(index, router, identity, views)
     router = _joined(router, a, b)
@@ -138,6 +139,27 @@ def _are_wired_apart(near: Array, far: Array, node: Array, a: Array, b: Array) -
     theirs = find(ways, ix.pair_key(b[owners], ix.low(ways[ours])))
     apart = (theirs != NONE) & (links[ours] != links[theirs])
     return np.bincount(owners[apart], minlength=len(a)) > 0
+
+
+def _are_routed_apart(index: ix.Index, router: Array, node: Array, a: Array, b: Array) -> Array:
+    """Whether each of two routers has a next node that the other lacks, and one tree passes both.
+    Routing follows the destination, so aliases would each lead to both."""
+    ways = distinct(ix.pair_key(router[index.links.near], node[index.links.far]))
+    # Many aliases vouch for one another, and each is seen with few of their router's ways out.
+    group = components(len(node), a, b)
+    few = np.flatnonzero(np.bincount(group)[group[a]] <= MOST_COMPARED)
+
+    def trees_beyond(one: Array, other: Array) -> Array:
+        pairs, rows = rows_under(ways, one)
+        is_own = find(ways, ix.pair_key(other[pairs], ix.low(ways[rows]))) == NONE
+        pairs, far = pairs[is_own], ix.low(ways[rows[is_own]])
+        heard = heard_for(index, np.isin(node, far))
+        passing = distinct(ix.pair_key(node[ix.low(heard)], ix.high(heard)))
+        owners, rows = rows_under(passing, far)
+        return ix.pair_key(few[pairs[owners]], ix.low(passing[rows]))
+
+    both = np.intersect1d(trees_beyond(a[few], b[few]), trees_beyond(b[few], a[few]))
+    return np.bincount(ix.high(both), minlength=len(a)) > 0
 
 
 def _reply_sources(
