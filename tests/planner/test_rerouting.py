@@ -1,11 +1,14 @@
 """Routes that change in mid-round leave no path that is partly old and partly new."""
 
 from collections import Counter
+from dataclasses import replace
 from operator import itemgetter
 from statistics import median
 
+import numpy as np
 import pytest
 
+from hopfleet.core.addresses import text
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Hashed
 from hopfleet.lab.simulator import Conditions
@@ -122,6 +125,48 @@ def test_a_change_in_mid_repair_takes_another(tmp_path, searching_s):
     result = play(rerouted(searching_s + 2).reroute("p q join", "p x join", at_s), tmp_path / "map")
     assert (ways(result, [prefix]), restarts(result)) == ({"p x"}, 2)
     assert ways(result) <= {"p q", "p x"}
+
+
+def last_span_s(result):
+    spans = (row["time"] for row in result.rows("hops") if row["step"] == "span")
+    return max(spans) - result.run.manifest.started
+
+
+def test_and_so_does_a_third(tmp_path):
+    times = [1e6] * 3
+
+    def drawn():
+        drawing = Drawing(4).link("core j0 a0 j1 a1 j2 a2 j3")
+        for n, at_s in enumerate(times):
+            drawing.reroute(f"j{n} a{n} j{n + 1}", f"j{n} b{n} j{n + 1}", at_s)
+        return drawing.sites("j3 edge", 1, 8, [Fate.ANSWERS])
+
+    for n in range(3):
+        times[n] = last_span_s(play(drawn(), tmp_path / str(n)))
+    result = play(drawn(), tmp_path / "map")
+    assert (restarts(result), result.score.paths.accuracy.share) == (3, 1)
+
+
+def test_a_link_that_fails_with_nothing_in_its_place_is_lent_to_no_later_tree(tmp_path):
+    def drawn(at_s, later_s):
+        drawing = Drawing(4).link("core a|b join").sites("join early", 1, 3, [Fate.ANSWERS])
+        drawing.link("join c pop").sites("pop late", 1, 3, [Fate.ANSWERS])
+        drawing.reroute("join c pop", "join d pop", at_s).reroute("d pop", "d e pop", later_s)
+        network = drawing.network()
+        edges, [core, a] = network.edges, drawing.routers("core a")
+        [link] = edges["link"][(edges["near"] == core) & (edges["far"] == a)]
+        edges["redundant"][edges["link"] == link] = True
+        failures = np.append(network.failures, np.array([(later_s, link)], network.failures.dtype))
+        drawing.network = lambda: replace(network, failures=failures)
+        return drawing
+
+    at_s = last_span_s(play(drawn(1e6, 1e6), tmp_path / "quiet"))
+    once = play(drawn(at_s, 1e6), tmp_path / "once")
+    result = play(drawn(at_s, last_span_s(once)), tmp_path / "map")
+    assert result.path(0, 0).endswith("core a|b join early")
+    assert result.path(0, 3).endswith("core b join d e pop late")
+    displaced = gather(result.run.batches)["displaced"]["address"].to_pylist()
+    assert "a" in {result.name(text(each)) for each in displaced}  # for trees with fewer flows
 
 
 def test_a_tree_whose_route_changes_once_it_is_finished_stays_as_it_is(tmp_path):

@@ -130,7 +130,9 @@ OWN_TREES = 2  # pass a router that serves only its own network
 
 # Route changes
 
-MOST_RETRACES = 2  # of a prefix in a round; on a network that never rests, more gain nothing
+# Of a prefix in a round, which must end though routes never rest. Only some may have another cause
+# than a move, since a lossy router can raise the same false alarm each time.
+MOST_RETRACES, MOST_ALARMS = 6, 2
 
 # Warm rounds
 

@@ -16,6 +16,7 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.tasks import Group
 from hopfleet.maps.arrays import Array, first_rows, hashed
 from hopfleet.planner import constants
+from hopfleet.planner.allowance import can_give
 from hopfleet.planner.changes.answers import ANSWER, Answers
 from hopfleet.planner.changes.departures import Departures
 from hopfleet.planner.changes.ledger import Ledger
@@ -52,10 +53,12 @@ class Rerouting:
         self._departures, self.work = Departures(tracer, answers.is_newer), Group(tracer.tasks)
         self._asked: dict[int, float] = {}
         self._changes: list[_Change] = []
+        self._grown = 0.0  # when any tree last gained an answer
 
     def check(self, gains: dict[int, Array]) -> None:
         """Check the written trees that have gained these answers."""
         for tree, gained in gains.items():
+            self._grown = max(self._grown, _last(gained))
             rows = _firsts(self._answers.of(tree), "responder")
             drawn = self._draw(rows, max(DRAWN, int(DRAWN_SHARE * len(gained))))
             suspects = self._suspects(tree, self._changes)
@@ -74,12 +77,12 @@ class Rerouting:
 
     async def find_displaced(self, identities: Mapping[Address, Address]) -> list[int]:
         """A router's links are lent from tree to tree. So one that has been silent since another
-        first answered is asked whether it is still there."""
+        first answered is asked whether it is still there. Once any route has changed, so is each
+        that has been silent for a while: a link may fail with nothing in its place."""
         answers, addresses = self._answers, self._prober.addresses
         exact, routers = Departures(self._tracer, lambda *_: True), defaultdict(list)
         for interface in sorted(answers.first_heard, key=answers.first_heard.__getitem__):
-            if identity := identities.get(addresses[interface]):
-                routers[identity].append(interface)
+            routers[identities.get(address := addresses[interface]) or address].append(interface)
 
         displaced = {
             each
@@ -92,16 +95,18 @@ class Rerouting:
             old, own = case
             [sent] = answers.probes(np.array([answers.latest[old]], ANSWER))
             if (result := await exact.find(sent)) and result.responder:
-                for each in own:
-                    if each == old or answers.first_heard[each] > answers.heard[old]:
+                for each in *own, addresses.id(result.responder):
+                    if each == old or answers.is_newer(addresses[each], addresses[old]):
                         displaced.add(each)
 
-        due = [
-            (old, own)
-            for own in routers.values()
-            for old in own
-            if max(answers.heard[old], self._asked.get(old, 0)) < answers.first_heard[own[-1]]
-        ]
+        def is_due(old: int, newest: int) -> bool:
+            known = max(answers.heard[old], self._asked.get(old, 0))
+            is_stale = bool(self._changes) and known < self._grown - RECENT_S
+            return known < answers.first_heard[newest] or (
+                is_stale and can_give(self._prober, addresses[old])
+            )
+
+        due = [(old, own) for own in routers.values() for old in own if is_due(old, own[-1])]
         self._asked |= {old: self._prober.now for old, _ in due}
         await self._tasks.each(due, ask, min(len(due), constants.MOST_WALKS))
         return sorted(displaced)

@@ -1,6 +1,6 @@
 """Tracing again what a route change or an outage has outdated, beside the round's other work."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Mapping
 from typing import Any
 
@@ -40,7 +40,8 @@ class Repairs:
         self._is_done = np.zeros(len(job.targets), bool)  # and are not under repair
         self._rerouted: defaultdict[int, set[int]] = defaultdict(set)  # vantages, by class
         self._moved: set[int] = set()  # outdated prefixes, less those that have met an outage
-        self._walked: set[int] = set()
+        self._moves = Counter[int]()  # by prefix, the retraces that those have caused
+        self._walked = Counter[int]()
         self._begun: dict[int, int] = {}  # by prefix, the last id before its last repair
         self._identities: dict[Address, Address] = {}
         self._is_catching_up = self._is_busy = False
@@ -55,14 +56,17 @@ class Repairs:
     def trace_again(self, prefixes: Iterable[int], until: int | None = None) -> None:
         """Their results up to this id are outdated, or all so far."""
         for prefix in sorted(self._retraceable(prefixes)):
+            alarms = self._ledger.times_retraced[prefix] - self._moves[prefix]
+            if until is not None and alarms >= constants.MOST_ALARMS:
+                continue
             self._prober.note("outdated", prefix, until or self._ledger.last_id)
             self._is_busy = True
             if until is None:
                 self._moved.add(prefix)
 
     def walk_again(self, tree: int, vantages: set[int]) -> None:
-        """A tail has no vantages of its own, and a class is patched only once."""
-        if self._ledger.base(tree) != tree or tree in self._walked:
+        """A tail has no vantages of its own, and a class is patched only so often."""
+        if self._ledger.base(tree) != tree or self._walked[tree] >= constants.MOST_RETRACES:
             self.trace_again([tree])
         elif vantages := vantages - self._main.census.vantages.bad:
             self._rerouted[tree] |= vantages
@@ -127,6 +131,7 @@ class Repairs:
         classes = {name: classes[name] for name in classes.keys() - prefixes}
         passages = ledger.where("passages", "prefix", [*prefixes, *classes]).to_pylist()
         struck = outdated.intersection(prefixes) - self._moved
+        self._moves.update(ledger.with_dependants(self._moved, np.array(prefixes, int)).tolist())
         self._moved.difference_update(prefixes)
         tracer = self._new_tracer(passages, has_met_outage=bool(ledger.is_written[[*struck]].any()))
         mapper = Mapper(
@@ -193,7 +198,7 @@ class Repairs:
                 note("rerouted", *pair, ledger.last_id)
             for vantage in sorted(vantages):
                 note("joins", name, vantage, -1)
-            self._walked.add(name)
+            self._walked[name] += 1
             note("onward", name, None, None, 0)
             kept = set[Address]().union(*map(rows.spine, rows.joins.keys() - vantages))
             for near in filter(kept.__contains__, rows.onward):
