@@ -58,6 +58,18 @@ def test_nor_a_link_that_no_prefix_has_met_beside_another(tmp_path):
     assert [path_of(map_, 1, tree) for tree in (0, 1)] == ["11 2 30 50 6", "11 2 31 50 6"]
 
 
+@pytest.mark.parametrize(("is_retraced", "listed"), [(False, {"30", "32"}), (True, {"32"})])
+def test_nor_a_link_that_only_a_second_trace_has_met(tmp_path, is_retraced, listed):
+    sketch = Sketch()
+    one_router(sketch, 30, 32)
+    measure(sketch, 2, [1, 2, 32, 50, 6])
+    infer(sketch, 1, [11, 2, 32, 50, 6, 7])
+    if is_retraced:
+        sketch.add("outdated", 0, next(sketch.ids))
+    measure(sketch, 0, *([1, 2, link, 50, 6] for link in (30, 32)))
+    assert set(path_of(sketch.build(tmp_path), 1, 1).split()[2].split("|")) == listed
+
+
 @known_issue("routes that never rest")
 def test_a_tree_that_is_not_traced_again_lists_no_links_of_two_states(tmp_path):
     sketch = Sketch()

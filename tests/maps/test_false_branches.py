@@ -278,7 +278,7 @@ def test_a_pairs_reply_brings_back_a_branch_that_its_tail_shuns(sketch, tmp_path
     assert path_of(sketch.build(tmp_path), vantage, 1) == path
 
 
-@pytest.mark.parametrize("strays", [0, pytest.param(1, marks=known_issue("A brief outage"))])
+@pytest.mark.parametrize("strays", [0, 1])
 @pytest.mark.parametrize(("hop", "router"), [(5, 3), (6, 4)], ids=["at the end", "past the end"])
 def test_a_loop_that_only_one_probe_met_leaves_nothing_on_a_path(tmp_path, hop, router, strays):
     """For a moment 4 sends packets back to 3. The same flow is whole before and after."""

@@ -5,7 +5,6 @@ import pytest
 
 from hopfleet.core.findings import Purpose
 from hopfleet.core.probes import Outcome
-from tests.support.known import known_issue
 from tests.support.maps import Sketch, path_of, short
 
 
@@ -78,15 +77,6 @@ def test_a_shortcut_past_a_known_router_needs_more(tmp_path, times, why):
     assert verdicts(sketch, tmp_path)[1, 3, 0] == why
 
 
-def test_one_sighting_is_enough_behind_another_interface_of_a_known_router(tmp_path):
-    sketch = Sketch()
-    for flow, path in enumerate([[1, 7], [2, 7], [1, 8], [2, 8], [3, 8], [1, 9]]):
-        traces(sketch, *[path] * 10, flow=flow)
-    traces(traces(sketch, [2, 9], flow=8), [3, 9], flow=9)
-    found = verdicts(sketch, tmp_path)
-    assert (found[2, 9, 0], found[3, 9, 0]) == (None, "unconfirmed")
-
-
 @pytest.mark.parametrize(("vantage", "why"), [(0, "per_packet"), (1, None)])
 def test_one_sighting_is_not_enough_where_its_vantage_saw_an_end_waver(tmp_path, vantage, why):
     sketch = Sketch()
@@ -153,6 +143,14 @@ def test_a_limited_router_puts_a_gap_in_doubt_though_its_own_links_are_doubtful(
 def test_a_per_packet_branch_beside_a_silent_one_is_not_taken_for_a_limited_router(tmp_path):
     sketch = traces(Sketch(), *[[1, None, 3]] * 20)
     traces(sketch, *[[1, 2, 3], [1, None, 4], [1, None, 3], [1, 2, 4]] * 2, flow=1)
+    sketch.link([1, None, 3])
+    assert verdicts(sketch, tmp_path)[1, 3, 1] is None
+
+
+def test_nor_is_a_router_that_only_a_vantage_behind_such_a_balancer_has_seen_there(tmp_path):
+    sketch = traces(Sketch(), *[[1, None, 3]] * 20)
+    for path in [1, 2, 3], [5, None, 4], [1, None, 3], [5, 2, 4]:
+        sketch.probe(1, 0, path)
     sketch.link([1, None, 3])
     assert verdicts(sketch, tmp_path)[1, 3, 1] is None
 
@@ -231,7 +229,6 @@ def test_no_link_is_implied_between_answers_from_before_and_after_a_change(tmp_p
     assert verdicts(sketch, tmp_path)[2, 3, 0] == "per_packet"
 
 
-@known_issue("Implied links lack repeats")
 def test_an_implied_link_is_unconfirmed_until_its_own_ends_have_answered_again(tmp_path):
     """The route moves from 2 7 to 1 9 between two probes of one flow, which so reads 2 9."""
     sketch = Sketch()
@@ -239,3 +236,22 @@ def test_an_implied_link_is_unconfirmed_until_its_own_ends_have_answered_again(t
         traces(sketch, *[path] * 10, flow=flow)
     traces(sketch, [2, 9], flow=8)
     assert verdicts(sketch, tmp_path)[2, 9, 0] == "unconfirmed"
+
+
+@pytest.mark.parametrize(
+    ("paths", "why"),
+    [([[1, 2]], "unconfirmed"), ([[1, 2]] * 10, None), ([[1, 2]] * 10 + [[1, 3]], "per_packet")],
+    ids=["one sighting", "a proof", "a later answer against it"],
+)
+def test_a_planners_verdict_counts_only_with_its_results(tmp_path, paths, why):
+    sketch = traces(Sketch(), *paths, time=1.7e9)
+    sketch.link([1, 2])
+    assert verdicts(sketch, tmp_path)[1, 2, 0] == why
+
+
+@pytest.mark.parametrize("outdated", [10, 20], ids=["in mid-proof", "afterwards"])
+def test_a_proof_stands_though_its_prefix_is_traced_again(tmp_path, outdated):
+    sketch = traces(Sketch(), *[[1, 2]] * 10, time=1.7e9)
+    sketch.link([1, 2])
+    sketch.add("outdated", 0, outdated)
+    assert verdicts(sketch, tmp_path) == {(1, 2, 0): None}

@@ -1,11 +1,12 @@
 """Links that few flows cross, or that an address alone does not tell, in virtual time."""
 
+from collections import Counter
+
 import pytest
 
 from hopfleet.lab.emulator.drawing import Drawing
-from hopfleet.lab.emulator.tables import Fate, Source
+from hopfleet.lab.emulator.tables import Fate, Hashed, Source
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
-from tests.support.known import known_issue
 from tests.support.lab import tiny
 from tests.support.scripted import Round, Script
 
@@ -59,7 +60,6 @@ def test_a_hot_router_that_answers_from_its_egress_shows_its_links(tmp_path):
     assert result.score.links.recall.share > 0.99
 
 
-@known_issue("A bundle that few pairs cross")
 def test_bundles_that_one_pair_each_crosses_are_found(tmp_path):
     """There are so many that no round meets them all by chance."""
     drawing = Drawing(32)
@@ -68,3 +68,32 @@ def test_bundles_that_one_pair_each_crosses_are_found(tmp_path):
         drawing.widen(f"side{n} pop{n}", 8)
     network = drawing.network()
     assert Round(network, network.job(), tmp_path).score.links.recall.share >= 0.99
+
+
+@pytest.mark.parametrize("crash_s", [None, 30])
+@pytest.mark.parametrize("source", [Source.INGRESS, Source.TO_DESTINATION])
+def test_each_way_through_a_hub_that_a_flow_met_has_its_own_repeats(tmp_path, source, crash_s):
+    network = Drawing(5).sites("core pop# edge#", 8, 1).set("core", source=source).network()
+    crashes = Conditions(incidents=(Incident(crash_s, Mishap.CRASH, "shard"),) * bool(crash_s))
+    result = Round(network, network.job(), tmp_path, conditions=crashes).check_promises()
+    replies = Counter(
+        ((row["vantage"], row["target"], row["flow"]), row["hop_limit"], row["responder"])
+        for row in result.rows("hops")
+    )
+
+    def most_replies(near, far, **_):
+        ends = (
+            (n, replies[flow, hop + 1, far]) for (flow, hop, k), n in replies.items() if k == near
+        )
+        return max((sum(each) for each in ends if min(each) > 2), default=0)
+
+    assert min(most_replies(**link) for link in result.rows("links")) >= 20
+    assert result.rows("doubtful_links") == [] and result.score.links.recall.share == 1
+
+
+def test_a_bundle_is_found_that_few_addresses_lead_to(tmp_path):
+    """One flow in 81 passes `rare`."""
+    drawing = Drawing(1).link("core a|fork join").link("fork b|rare join").sites("join edge", 1, 2)
+    drawing.widen("core a", 8).widen("fork b", 7).widen("rare join", 16)
+    network = drawing.set("core fork", hashed=Hashed.SOURCE).network()
+    assert Round(network, network.job(), tmp_path).score.links.recall.share == 1

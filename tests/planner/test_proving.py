@@ -86,14 +86,13 @@ def test_a_link_is_proved_by_one_way_into_its_router(is_alias):
     assert bench.proving.proven == pairs("a0 b 0", *["a1 b 0"] * (not is_alias))
 
 
-@pytest.mark.parametrize(("mate", "repeats"), [("2001:db8:1::3", 2), ("2001:db8:9::1", 19)])
-def test_a_way_in_is_proved_with_one_of_a_routers_egresses(mate, repeats):
+def test_a_way_in_is_proved_with_each_of_a_routers_egresses():
     ways_out = "2001:db8:2::2", "2001:db8:1::2"
     bench = Bench(lambda flow: f"a {ways_out[flow.number]}")
     bench.proving.follow_aliases([(address(ways_out[0]), 0, address(ways_out[1]))])
-    bench.proving.follow([(address(ways_out[1]), address(mate), 0, False)])
+    bench.proving.follow([(address(ways_out[1]), address("2001:db8:1::3"), 0, False)])
     assert bench.see(1, 2) and bench.see(1, 2, number=1)
-    assert len(bench.prober.sent) == 2 + 19 + 2 + repeats
+    assert len(bench.prober.sent) == 2 * (2 + 19)
 
 
 def test_the_hot_end_gives_a_fifth_of_the_repeats():

@@ -2,6 +2,7 @@
 
 import pytest
 
+from hopfleet.lab.emulator import Routers
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Hashed
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
@@ -73,3 +74,18 @@ def test_lasting_silences_outdate_nothing_and_are_waited_for_once(tmp_path, trai
 def test_lost_replies_in_a_loop_are_no_outage(tmp_path):
     network = Drawing(6, loss=0.02).sites("core a# b# edge#", 12, 2, [Fate.LOOP]).network()
     assert not retraced(Round(network, network.job(), tmp_path))
+
+
+@pytest.mark.parametrize("hops", [range(7, 8), range(9, 64)], ids=["at the end", "past the end"])
+def test_a_loop_that_one_probe_meets_leaves_nothing_on_a_path(monkeypatch, tmp_path, hops):
+    network = Drawing().sites("core a#|b# p# q# edge#", 1, 4).network()
+    draft, met = Routers.draft, []
+
+    def loop_once(self, vantage, method, target, label, ports, hop_limit, sent_s):
+        if sent_s and not met and target[:8] == network.target(3)[:8] and hop_limit in hops:
+            met.append(hop_limit := 5)
+        return draft(self, vantage, method, target, label, ports, hop_limit, sent_s)
+
+    monkeypatch.setattr(Routers, "draft", loop_once)
+    check_whole(Round(network, network.job(), tmp_path))
+    assert met

@@ -21,10 +21,10 @@ from hopfleet.maps.building.branching.learning import with_branches
 from hopfleet.maps.building.common_sources import CommonSources
 from hopfleet.maps.building.compact import AddressBook
 from hopfleet.maps.building.delays import LabelSwitches, find_delays
-from hopfleet.maps.building.displacements import redealt, unbalanced, without_displaced
+from hopfleet.maps.building.displacements import newcomers, redealt, unbalanced, without_displaced
 from hopfleet.maps.building.estimate import estimate
 from hopfleet.maps.building.hops import Tally, find_witnesses, write_hops
-from hopfleet.maps.building.links import judge, lasted_gaps, unsettled_gaps
+from hopfleet.maps.building.links import judge, lasted_gaps, noted_links, unsettled_gaps
 from hopfleet.maps.building.merges import find_merges
 from hopfleet.maps.building.omissions import (
     find_missing,
@@ -40,6 +40,7 @@ from hopfleet.maps.building.selection import Selection
 from hopfleet.maps.building.shortfalls import withdraw_short_ends
 from hopfleet.maps.building.spill import Spill
 from hopfleet.maps.building.targets import withdraw_proxied_arrivals, withdraw_replies_past_targets
+from hopfleet.maps.building.verifier import verified_links
 from hopfleet.maps.building.watching import with_traces
 from hopfleet.maps.checksums import write_checksums
 from hopfleet.maps.course import course_of
@@ -103,6 +104,7 @@ def build(
         del selection, sources
         found.update(zip(NUMBERED_AHEAD, map(pa.table, numbered), strict=True))
         bare, identity = _index(job, found, tally, book, pool, aside)
+        noted = noted_links(found, book)
         for name in NUMBERED_AHEAD:
             del found[name]
         bare = replace(bare, refusals=own.refusals())
@@ -114,6 +116,9 @@ def build(
             withdraw_unsettled_ends(bare.prefixes, found["settled"], found["repeats"])
             withdraw_outdated(bare.prefixes, found)
         bare = replace(bare, bases=graded(bare))
+        # The releases that saved no times proved links by other rules.
+        proofs = tally.proofs if np.isfinite(seconds).any() else np.append(tally.proofs, noted)
+        links = verified_links(bare.links, proofs)
         pa.default_memory_pool().release_unused()
 
         def write_draft(draft: ix.Index) -> dict[str, pa.Table]:
@@ -132,12 +137,12 @@ def build(
             drafting.result()
             announced.result()
             owners, exchanges = find_owners(index, announcements)
-            whole = replace(index, owners=owners, exchanges=exchanges)
-            ix.write_index(out_dir, whole, pool, written=bare)
+            whole = replace(index, links=links, owners=owners, exchanges=exchanges)
+            ix.write_index(out_dir, whole, pool, written=replace(bare, links=links))
             _write_interfaces(out_dir, interfaces, index.addresses.seen, owners)
             return write_checksums(out_dir, pool)
 
-        drafting = aside.submit(write_draft, bare)
+        drafting = aside.submit(write_draft, replace(bare, links=links))
         bare = replace(bare, replies=bare.replies.lean())
         tally = replace(tally, replies=bare.replies)
         announcements = Announcements(bare, job.origins)
@@ -145,7 +150,8 @@ def build(
         interfaces = _interfaces(with_listed_locals(bare.addresses, job.inventory), book, job)
         index = with_branches(bare, identity, pool)
         displaced = book.ids(found["displaced"]["address"]), redealt(index, tally.changes)
-        index = without_displaced(index, np.concatenate([*displaced, unbalanced(index)]))
+        unshared = newcomers(index, found["outdated"]), unbalanced(index)
+        index = without_displaced(index, np.concatenate([*displaced, *unshared]))
         if job.settings.protocol == "tcp":
             index = withdraw_proxied_arrivals(index)
         index = with_traces(index, own.traces())
@@ -154,7 +160,9 @@ def build(
         missing = find_missing(
             index, job.vantages, tally.probes, tally.answers, cut_off, found["forgone"], cancelled
         )
-        quality = estimate(index, len(job.vantages), found, tally, missing, book, pool)
+        quality = estimate(
+            replace(index, links=links), len(job.vantages), found, tally, missing, book, pool
+        )
         tables, checksum = drafting.result(), writing.result()
     manifest = Manifest(
         format=FORMAT,

@@ -22,15 +22,20 @@ class Answers(NamedTuple):
     responder: Array  # or NONE, NO_HOP or AS_TARGET
     expired: Array  # by `rules.arrived_expired`
 
+    def take(self, rows: Array) -> "Answers":
+        return Answers(*(column[rows] for column in self))
+
 
 class Sightings(NamedTuple):
     """One row for each pair, with the most that any one flow says for it or against it."""
 
     key: Array  # link_key
     weight: Array  # or 0, if too little even for a pair that is not suspect
+    repeats: Array  # that of its replies alone, while no other router answered between them
     silences: Array  # the fewest unanswered probes at a hop between its ends
     scrambled: Array  # neither end was steady, and one had several responders
     expired: Array  # the far end got a packet whose hop limit had run out
+    latest: Array  # the id of its far end's last reply
     vantages: Array  # that saw it, as from `_bits`
 
 
@@ -62,6 +67,13 @@ def link_key(near: Array, far: Array, gap: Array) -> Array:
 def link_of(key: Array) -> tuple[Array, Array, Array]:
     near, far = key >> 35, key >> 7 & (1 << 28) - 1
     return near.astype(np.int32), far.astype(np.int32), (key & 0x7F).astype(np.uint8)
+
+
+def proved(seen: Sightings) -> Array:
+    """The keys of those that have a link's proof. The builder publishes no others, and the planner
+    sends what they lack."""
+    is_silent = (link_of(seen.key)[2] == 0) | (seen.silences >= rules.SILENCES)
+    return np.compress(is_silent & (seen.repeats >= rules.WEIGHT), seen.key)
 
 
 def merge(parts: Sequence[Sightings]) -> Sightings:
@@ -113,12 +125,14 @@ class _Hops:
         runs = run_starts(key)
         lengths = np.diff(runs, append=len(key))
         runs, lengths = runs[responder[runs] != NONE], lengths[responder[runs] != NONE]
+        is_turn = np.diff(key[runs], prepend=-1) != 0
         by_reply = key[runs].argsort(kind="stable")
         runs, lengths = runs[by_reply], lengths[by_reply]
         firsts = run_starts(key[runs])
         self.reply_hop, self.responder = row[runs[firsts]], responder[runs[firsts]]
         self.expired = answers.expired[order[runs[firsts]]]
         self.times = np.add.reduceat(lengths, firsts)
+        self.is_unbroken = np.add.reduceat(is_turn[by_reply], firsts) == 1
         self.since = ids[runs[firsts]]
         self.until = np.maximum.reduceat(ids[runs + lengths - 1], firsts)
         self.responders = np.bincount(self.reply_hop, minlength=len(starts))
@@ -163,12 +177,17 @@ class _Hops:
         )
         weight = np.zeros(len(pair), np.int64)
         weight[counts] = bits * (bits >= rules.weight_needed(rules.is_patchy(near_lost + far_lost)))
+        repeats = np.zeros(len(pair), np.int64)
+        steady = overlap & self.is_unbroken[a] & self.is_unbroken[b]
+        repeats[steady] = rules.weight(self.times[a[steady]] - 1, 0, self.times[b[steady]] - 1, 0)
         return Sightings(
             key=link_key(self.responder[a], self.responder[b], (far - near - 1)[pair]),
             weight=weight,
+            repeats=repeats,
             silences=silences[pair] * still_heard,
             scrambled=scrambled[pair],
             expired=self.expired[b],
+            latest=self.until[b],
             vantages=_bits(self.vantage[near[pair]]),
         )
 

@@ -19,11 +19,13 @@ from hopfleet.planner.census import Census
 from hopfleet.planner.changes.gaps import Gaps
 from hopfleet.planner.changes.ledger import Ledger, rows_of
 from hopfleet.planner.changes.rechecks import Rechecks
+from hopfleet.planner.changes.strays import Strays
 from hopfleet.planner.mapping.backlog import Backlog
 from hopfleet.planner.mapping.mapper import Mapper
 from hopfleet.planner.mapping.repairs import Repairs
 from hopfleet.planner.probing import Prober, Progress, Row
 from hopfleet.planner.repeats import originals
+from hopfleet.planner.steps.lacking_proofs import LackingProofs
 from hopfleet.planner.steps.sample import Sample, sample_of
 from hopfleet.planner.tracing.tracer import Tracer
 
@@ -85,7 +87,10 @@ class Survey:
         self._repairs = Repairs(
             self._mapper, job, self._ledger, self._sample, self._rechecks.reopen
         )
-        self._repairs.answers.read(originals(saved["hops"]))
+        self._repairs.answers.read(hops := originals(saved["hops"]))
+        self._lacking, self._strays = LackingProofs(tracer, hops), Strays(tracer, len(job.targets))
+        self._strays.read(hops)
+        self._strays.read_ends(saved["ends"])
         self._unread, self._read_at = [_NO_HOPS], prober.now
         self._is_mapped = self._is_repairing = False
         self._concluded = -1  # repairs whose results have been checked in their turn
@@ -163,7 +168,7 @@ class Survey:
             self._concluded = self._repairs.ended
             await self._sample.run()
             await tracer.pairings.finish()
-            await tracer.tasks.gather([self._recheck(), tracer.proving.finish(), self._appeal()])
+            await tracer.tasks.gather([self._recheck(), self._prove(), self._appeal()])
             await self._read_now()
             while self._is_repairing:
                 await self._prober.sleep(constants.REPRICE_S)
@@ -171,9 +176,14 @@ class Survey:
 
     async def _recheck(self) -> None:
         await self._read_now()
-        await self._prober.tasks.gather(
-            [self._rechecks.finish(), self._gaps.checks.finish(), self._repairs.find_displaced()]
-        )
+        silences = self._rechecks.finish(), self._gaps.checks.finish()
+        replies = self._strays.ask_again(), self._repairs.find_displaced()
+        await self._prober.tasks.gather([*silences, *replies])
+
+    async def _prove(self) -> None:
+        await self._read_now()
+        await self._lacking.send()
+        await self._mapper.tracer.proving.finish()
 
     async def _appeal(self) -> None:
         """A repair that begins meanwhile will do."""
@@ -189,6 +199,8 @@ class Survey:
         self._gaps.read(batch)
         if aliases := batch.get("aliases"):  # the keeper passes on only other shards'
             self.follow("aliases", [tuple(row.values()) for row in aliases.to_pylist()])
+        if ends := batch.get("ends"):
+            self._strays.read_ends(ends)
         if "hops" in batch:
             self._unread.append(batch["hops"])
         if (until := self._prober.now - READ_S) >= self._read_at:
@@ -196,6 +208,8 @@ class Survey:
             self._unread, self._read_at = [_NO_HOPS], self._prober.now
             self._rechecks.read(hops, until)
             self._repairs.answers.read(hops)
+            self._lacking.read(hops)
+            self._strays.read(hops)
             self._is_repairing = self._repairs.advance()
             self._gaps.strike()
 

@@ -8,6 +8,7 @@ from hopfleet.core.probes import PORT_UNREACHABLE, Outcome
 from hopfleet.topology.rules import Value
 
 OUTAGE_S = 40.0  # routing converges sooner
+REFUTING = 8  # later repeats of a probe, none of which draws its reply again
 
 
 def got_through(outcome: Value, code: Value, is_from_target: Value) -> Value:

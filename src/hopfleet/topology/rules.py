@@ -17,7 +17,6 @@ Value: TypeAlias = Any  # one number or truth value, or a NumPy array of them
 # The odds against an impostor, in bits. Most pairs are true, and most false ones become suspect
 # through their neighbours. A suspect pair is often false, and a large round has tens of thousands.
 WEIGHT, SUSPECT_WEIGHT = 18, 28
-PAIRING_WEIGHT = 2  # a repeat at each end, where their routers have been proved neighbours
 
 # Unanswered probes that make a hop silent. It is suspect where a router is known to answer.
 SILENCES, SUSPECT_SILENCES = 4, 10

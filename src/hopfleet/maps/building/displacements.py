@@ -7,6 +7,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from hopfleet.core.findings import RECHECK
+from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.arcs import rows_under
 from hopfleet.maps.arrays import (
@@ -43,6 +44,20 @@ def redealt(index: ix.Index, changes: Array) -> Array:
     moved = np.append(*(each[is_steady & (node[old] == node[new])] for each in (old, new)))
     arc, far = ix.high(index.bundles.key), ix.low(index.bundles.key)
     return np.compress(np.isin(arc, arc[np.isin(far, moved)]), far)
+
+
+def newcomers(index: ix.Index, outdated: pa.Table) -> Array:
+    """The addresses that only second traces have met. Their links may have come with a change,
+    after other trees were finished."""
+    is_retraced = np.zeros(len(index.prefixes.key), bool)
+    is_retraced[to_numpy(outdated["prefix"])] = True
+
+    def met_at_first(some: ix.Replies) -> Array:
+        is_first = ~is_retraced[ix.high(some.key)] | (some.key & 0xFF == Outcome.LATE)
+        return np.compress(is_first, some.address)
+
+    far = ix.low(index.bundles.key)
+    return np.setdiff1d(far, index.replies.keys_of(met_at_first)) if len(outdated) else far[:0]
 
 
 def unbalanced(index: ix.Index) -> Array:

@@ -29,9 +29,19 @@ from hopfleet.maps.arrays import (
 from hopfleet.maps.building.compact import AddressBook
 from hopfleet.maps.building.displacements import changed_answers
 from hopfleet.maps.building.selection import Selection
+from hopfleet.maps.building.verifier import refuted_replies
 from hopfleet.maps.hops import Outdated, flow_hashes, flow_keys
 from hopfleet.maps.labels import Labels, words
-from hopfleet.maps.sightings import AS_TARGET, NO_HOP, Answers, Habits, Sightings, merge, sight
+from hopfleet.maps.sightings import (
+    AS_TARGET,
+    NO_HOP,
+    Answers,
+    Habits,
+    Sightings,
+    merge,
+    proved,
+    sight,
+)
 from hopfleet.maps.spelling import address_column
 from hopfleet.topology import outages, rules
 
@@ -59,6 +69,7 @@ class Tally:
     overshoots: ix.Overshoots
     arrivals: ix.Arrivals
     sightings: Sightings
+    proofs: Array  # the keys of the pairs that were `proved`, at any time
     habits: Habits  # by address: how often; of `wavering_from`, the union
     changes: Array  # from `changed_answers`
     sample: pa.Table  # the results of purpose SAMPLE
@@ -77,6 +88,7 @@ class _Part:
     overshoots: Array
     arrivals: Array
     sightings: Sightings
+    proofs: Array
     habits: Habits
     changes: Array
     sample: pa.Table
@@ -139,12 +151,13 @@ def _add_up(selection: Selection, parts: Iterable[_Part], book: AddressBook) -> 
     types = np.int64, np.int32, np.float32, np.uint32, np.uint32
     replies, count = ix.Replies(*(np.empty(selection.answers.sum(), each) for each in types)), 0
     expired, misses, dead_ends, overshoots = [], [], [], []
-    sightings, arrivals, changes, sample = [], [], [], []
+    sightings, proofs, arrivals, changes, sample = [], [], [], [], []
     for part in parts:
         seen[part.routers] = asked[part.asked] = hosts[part.hosts] = True
         np.add.at(errors, part.errors, 1)
         habits.add(part.habits)
         sightings.append(part.sightings)
+        proofs.append(part.proofs)
         expired.append(count + np.flatnonzero(part.expired))
         count = replies.put(count, part.replies)
         misses.append(part.misses)
@@ -174,6 +187,7 @@ def _add_up(selection: Selection, parts: Iterable[_Part], book: AddressBook) -> 
         overshoots=ix.Overshoots(np.concatenate(overshoots)),
         arrivals=ix.Arrivals(distinct(np.concatenate(arrivals))),
         sightings=merge(sightings),
+        proofs=distinct(np.concatenate(proofs)),
         habits=habits,
         changes=np.concatenate(changes),
         sample=pa.concat_tables(sample).combine_chunks(),
@@ -285,7 +299,8 @@ def _write_part(
     key = ix.reply_key(*(to_numpy(table[name]) for name in keys))
     # A reply from before a route change still vouches for a last hop, but places no router.
     is_old = outdated.covers(table)
-    key[is_old & (key & 0xFF == Outcome.TIME_EXCEEDED)] += Outcome.LATE - Outcome.TIME_EXCEEDED
+    is_void = is_old | refuted_replies(table)
+    key[is_void & (key & 0xFF == Outcome.TIME_EXCEEDED)] += Outcome.LATE - Outcome.TIME_EXCEEDED
     order = key.view(np.uint64).argsort()  # unsigned, so that NO_PREFIX sorts last
     key, table, is_old = key[order], table.take(order), is_old[order]
     prefix, vantage, _, outcome = (to_numpy(table[name]) for name in keys)
@@ -339,7 +354,11 @@ def _write_part(
     mapping &= current
     # Beside later ones, outdated results would pass for a balancer's or a limit's.
     counts = (purpose != Purpose.SAMPLE) & ~is_old
-    sightings, habits = sight(Answers(*(column[counts] for column in heard)))
+    sightings, habits = sight(heard.take(counts))
+    proofs = [proved(sightings)]
+    if len(old := np.flatnonzero(is_old & (purpose != Purpose.SAMPLE))):
+        across = np.isin(heard.flow, heard.flow[old]) & (purpose != Purpose.SAMPLE)
+        proofs += [proved(sight(heard.take(rows))[0]) for rows in (old, across)]
     is_alias = purpose == Purpose.ALIAS
     arrived = mapping & (shown == Outcome.REACHED)
     sample = table.filter(purpose == Purpose.SAMPLE)
@@ -361,6 +380,7 @@ def _write_part(
         overshoots=distinct(key[mapped & (heard.responder == NO_HOP)]),
         arrivals=distinct(ix.pair_key(prefix[arrived], vantage[arrived])),
         sightings=sightings,
+        proofs=np.concatenate(proofs),
         habits=habits,
         changes=changed_answers(table, heard),
         sample=sample.filter(pc.invert(pc.is_in(sample["step"], pa.array([RECHECK])))),

@@ -78,17 +78,26 @@ def judge(
     np.minimum.at(least_gap, far[named & proven], gap[named & proven])
     identity = identities(found["identities"], book)
     balanced = np.setdiff1d(near[seen.scrambled], far[seen.scrambled])
-    is_limited = _limited(habits, balanced, found["limits"], book, identity)[near]
+    is_lossy, has_limit = _limited(habits, balanced, found["limits"], book, identity)[:, near]
     # Lost replies keep a limited router's own links from being proven, so any sighting counts.
     sighted = named & (proven | ~expired)
-    limited = _hide_routers(identity[near], far, gap, identity, sighted, sighted & is_limited)
+    chosen = sighted & (is_lossy | has_limit)
+    inner, outer = _routers_in_gaps(identity[near], far, gap, identity, sighted, chosen)
+    # Behind a per-packet balancer any router seems to lose replies, and to lie anywhere.
+    unsteady = np.zeros(len(book), np.uint64)
+    np.bitwise_or.at(unsteady, identity, shaken)
+    steady = ~unsteady[identity[near[outer]]]
+    is_outvoted = (seen.vantages[inner] & steady == 0) & (seen.vantages[outer] & steady > 0)
+    limited = np.zeros(len(near), bool)
+    limited[outer[has_limit[inner] | ~is_outvoted]] = True
     # No proof asks a router without an identity again, so its limit would not show.
     before, after = np.zeros((2, len(book)), bool)
     before[identity[near[(gap == 0) & ~book.is_identity[far]]]] = True
     after[identity[far[(gap == 0) & ~book.is_identity[near]]]] = True
     before[identity[habits.before_target > 0]] = after[identity[habits.after_target > 0]] = True
     limited |= named & (gap == 1) & before[identity[near]] & after[identity[far]]
-    limited |= ~named & _hide_routers(identity[near], far, gap, identity, ~expired, ~expired)
+    _, outer = _routers_in_gaps(identity[near], far, gap, identity, ~expired, ~expired)
+    limited[outer[~named[outer]]] = True
     silent = seen.silences >= rules.silences_needed(least_gap[far] < gap)
     silent |= noted & ~shortcut | np.isin(seen.key, lasted := lasted_gaps(found, book))
     silent &= ~np.isin(seen.key, np.setdiff1d(_keys(found["gaps"], book), lasted))
@@ -105,35 +114,34 @@ def judge(
     return ix.Links(near, far, gap, doubt.astype(np.uint8))
 
 
-def _hide_routers(
+def _routers_in_gaps(
     near: Array, far: Array, gap: Array, identity: Array, known: Array, chosen: Array
-) -> Array:
-    """For each pair, whether a `chosen` one ends alike but starts at a router inside its gap. If
-    that is the gap's first hop, the router must be `known` to follow the pair's near one."""
+) -> tuple[Array, Array]:
+    """Each `chosen` pair, with each that ends alike and has its near router inside a gap. If that
+    is the gap's first hop, the router must be `known` to follow the other pair's near one."""
     inner = np.flatnonzero(chosen)
     inner, outer = inner[far[inner].argsort()], np.flatnonzero(gap)
     owners, rows = spans(*(far[inner].searchsorted(far[outer] + n) for n in (0, 1)))
     inner, outer = inner[rows], outer[owners]
     follows = distinct(ix.pair_key(near, identity[far])[known & (gap == 0)])
     is_next = find(follows, ix.pair_key(near[outer], near[inner])) != NONE
-    hides = np.zeros(len(near), bool)
-    hides[outer[gap[inner] + 1 - is_next < gap[outer]]] = True
-    return hides
+    fits = gap[inner] + 1 - is_next < gap[outer]
+    return inner[fits], outer[fits]
 
 
 def _limited(
     habits: Habits, balanced: Array, limits: pa.Table, book: AddressBook, identity: Array
 ) -> Array:
-    """For each address, whether what may be its router has lost replies to a limit. Of the
-    `balanced` ones, after which flows begin to waver, a silent branch may have had those."""
+    """By address, two rows: whether what may be its router loses replies, and has a learned limit.
+    Of the `balanced` ones, after which flows begin to waver, a silent branch may have had those."""
     lost, asked_again = (
         np.bincount(identity, each, len(book)) for each in (habits.lost, habits.asked_again)
     )
-    limited: Array = rules.is_limited(lost, asked_again)
-    limited[identity[balanced]] = False
+    limited = np.stack([rules.is_limited(lost, asked_again), np.zeros(len(book), bool)])
+    limited[0, identity[balanced]] = False
     learned = limits.filter(limits["rate"].is_valid())
-    limited[identity[book.ids(learned["address"])]] = True
-    return limited[identity]
+    limited[1, identity[book.ids(learned["address"])]] = True
+    return limited[:, identity]
 
 
 def unsettled_gaps(found: Findings, book: AddressBook) -> ix.UnsettledGaps:
@@ -146,6 +154,10 @@ def unsettled_gaps(found: Findings, book: AddressBook) -> ix.UnsettledGaps:
 
 def lasted_gaps(found: Findings, book: AddressBook) -> Array:
     return _keys(found["gaps"].filter(found["gaps"]["lasted"]), book)
+
+
+def noted_links(found: Findings, book: AddressBook) -> Array:
+    return _keys(found["links"].filter(~to_numpy(found["links"]["per_packet"])), book)
 
 
 def _keys(table: pa.Table, book: AddressBook) -> Array:

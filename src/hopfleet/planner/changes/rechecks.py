@@ -16,18 +16,17 @@ import pyarrow.compute as pc
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import NAMELESS
 from hopfleet.core.findings import Findings
-from hopfleet.core.probes import MAX_HOP_LIMIT, Outcome, Result
+from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Group
-from hopfleet.maps.arrays import Array, hashed, octets, to_numpy
+from hopfleet.maps.arrays import Array, hashed, to_numpy
 from hopfleet.maps.hops import flow_hashes
 from hopfleet.planner import constants
+from hopfleet.planner.changes.distances import SHORTEST_TURN, SLOTS, Distances
 from hopfleet.planner.probing import Prober
 from hopfleet.planner.repeats import RARE_WAY_TURNS, Sent, count_losses, originals, repeat, sent_in
 from hopfleet.topology import outages, rules
 
 ROWS_AT_ONCE = 500  # some 5 ms of work; a shard that stalls misses its slots
-SHORTEST_TURN = 2  # hops, of a loop
-SLOTS = 1 << 22  # several for each pair of vantage and router in a large shard
 # The census asks again by itself, and nothing in a map rests on the other two.
 _EXEMPT = pa.array(["census", "check", "twin"])
 
@@ -42,7 +41,7 @@ class Rechecks:
         self._noted: float = pc.max(saved["rechecked"]["time"]).as_py() or 0.0
         hops = saved["hops"]
         self._unread = originals(hops.filter(pc.greater_equal(hops["time"], self._noted)))
-        self._distances = _Distances(SLOTS)
+        self._distances = Distances(SLOTS)
         self._runs: dict[int, list[Sent]] = {}  # by pair
         self._stops: set[Hashable] = set()  # who has refused or looped a prefix in this trace
         self._checks, self._numbers = Group(prober.tasks), count()
@@ -94,7 +93,7 @@ class Rechecks:
     def _have_looped(self, hops: pa.Table) -> Array:
         """A vantage's flows differ in length too, so between them only a second turn tells."""
         vantages = to_numpy(hops["vantage"])
-        flows, by_flow = hashed(vantages, flow_hashes(hops)), _Distances(16 * len(hops) + 1)
+        flows, by_flow = hashed(vantages, flow_hashes(hops)), Distances(16 * len(hops) + 1)
         looped: Array = by_flow.have_looped(hops, flows, SHORTEST_TURN)
         looped |= self._distances.have_looped(hops, vantages, 2 * SHORTEST_TURN)
         return looped
@@ -194,26 +193,3 @@ def _nearest_first(probes: Iterable[Sent]) -> list[Sent]:
     ordered = sorted(probes, key=lambda each: each.hop_limit)
     firsts = {each.hop_limit: each for each in reversed(ordered)}
     return sorted(ordered, key=lambda each: each is not firsts[each.hop_limit])
-
-
-class _Distances:
-    """The nearest hop at which each sender has met each router. Of two in a slot, one is lost."""
-
-    def __init__(self, slots: int) -> None:
-        self._tags, self._hops = np.zeros(slots, np.uint16), np.zeros(slots, np.uint8)
-
-    def have_looped(self, hops: pa.Table, senders: Array, turn: int) -> Array:
-        """Whether each reply came from a router that its sender has met a `turn` nearer."""
-        is_router = pc.equal(hops["outcome"], Outcome.TIME_EXCEEDED.value)
-        is_router = pc.and_kleene(is_router, pc.not_equal(hops["responder"], hops["target"]))
-        replies = hops.select(["hop_limit", "responder"]).filter(is_router)
-        hop, responder = map(to_numpy, replies.columns)
-        key = hashed(senders[to_numpy(is_router)], *octets(responder).view("<u4").T)
-        slot, tag = (key >> 24) % len(self._tags), (key >> 48).astype(np.uint16) | 1
-        is_new = self._tags[slot] != tag
-        self._tags[slot[is_new]], self._hops[slot[is_new]] = tag[is_new], MAX_HOP_LIMIT
-        is_own = self._tags[slot] == tag
-        np.minimum.at(self._hops, slot[is_own], hop[is_own])
-        looped = np.zeros(len(hops), bool)
-        looped[to_numpy(is_router)] = is_own & (hop >= self._hops[slot] + turn)
-        return looped

@@ -146,7 +146,6 @@ class Proving:
         self._prober = prober
         # Of listed and confirmed aliases, which the map too takes for one router.
         self._routers = {a: each.addresses[0] for each in inventory for a in each.addresses}
-        self._joined: set[Pair] = set()  # the proven pairs, by router
         self._ends = OrderedDict[tuple[object, ...], _End]()  # by flow, hop and address
         self._into: dict[Address, dict[Pair, None]] = {}  # proven or tried, by far end
         self.wavering_from: set[tuple[int, Address]] = set()  # with the vantage that saw it
@@ -161,7 +160,9 @@ class Proving:
         self._light_at: dict[Address, list[Pair]] = {}
         self._reviews = Group(prober.tasks)
 
-    async def prove(self, flow: Flow, near_hop: int, far_hop: int) -> bool:
+    async def prove(
+        self, flow: Flow, near_hop: int, far_hop: int, *, by_twins: bool = True
+    ) -> bool:
         """Whether the flow's answers at these hops are a link, with only silence between.
 
         If a hop between them answers after all, or `far` answers the next hop too because the
@@ -176,7 +177,7 @@ class Proving:
             return True
         if running := self._running.get(pair):
             return await running
-        for twin in self._twins(pair):
+        for twin in self._twins(pair) if by_twins else ():
             if twin in self.proven or ((running := self._running.get(twin)) and await running):
                 return True
             if running:
@@ -257,6 +258,14 @@ class Proving:
     async def finish(self) -> None:
         """Wait for the proofs that new suspicions have reopened."""
         await self._reviews.finish()
+
+    def has_way_in(self, address: Address) -> bool:
+        """Whether a proven link leads to it."""
+        return address in self._nearest
+
+    def is_implied(self, pair: Pair) -> bool:
+        """Whether it is a proven link, it seems, by another way into its near router."""
+        return not self.proven.isdisjoint(self._twins(pair)) or self.links.imply(*pair[:2], True)
 
     def _twins(self, pair: Pair) -> list[Pair]:
         """The same link, by other ways into its near router."""
@@ -410,7 +419,7 @@ class Proving:
         for wave in range(WAVES):
             is_suspect = tainted or self._is_suspect(pair)
             spared, willing, share = self._shares(near, far)
-            needed = self._weight_needed(pair, is_suspect)
+            needed = rules.weight_needed(is_suspect)
             repeats = _repeats(spared.prospect, willing.prospect, share, needed)
             if is_suspect and not wave:
                 repeats = FIRST_REPEATS, FIRST_REPEATS
@@ -436,24 +445,13 @@ class Proving:
             is_thin = tainted and near.unanswered + far.unanswered - lost > min(repeats) // 3
             if is_thin and not await self._stays_silent(pair, sighting, results):
                 break
-            needed = self._weight_needed(pair, tainted or self._is_suspect(pair))
+            needed = rules.weight_needed(tainted or self._is_suspect(pair))
             if _weight(near.answered, near.unanswered, far.answered, far.unanswered) >= needed:
                 self.loss.count(first[0], lost=first[1])
                 return True
         for end in near, far:  # a later try starts afresh
             self._ends.pop(_place(flow, end.hop, end.address), None)
         return False
-
-    def _weight_needed(self, pair: Pair, is_suspect: bool) -> int:
-        """A router that answers from its egresses has a pair for each way in and each way out. They
-        are all one link between two routers, and only the first needs its proof."""
-        if not is_suspect and self._by_router(pair) in self._joined and self._is_egress(pair[1]):
-            return rules.PAIRING_WEIGHT
-        return int(rules.weight_needed(is_suspect))
-
-    def _by_router(self, pair: Pair) -> Pair:
-        near, far, gap = pair
-        return self._routers.get(near, near), self._routers.get(far, far), gap
 
     def _is_egress(self, address: Address) -> bool:
         return any(share_a_link(address, far) for far in self.links.fars.get(address, ()))
@@ -521,7 +519,6 @@ class Proving:
 
     def _add_proven(self, pair: Pair) -> None:
         self.proven.add(pair)
-        self._joined.add(self._by_router(pair))
         self.doubted.discard(pair)
         near, far, gap = pair
         self._into.setdefault(far, {})[pair] = None
@@ -540,6 +537,5 @@ class Proving:
         near, far, gap = pair
         if not await self._ends_repeat(pair, sighting, {}, tainted=True):
             self.proven.discard(pair)
-            self._joined.discard(self._by_router(pair))
             if not gap:
                 self.links.discard(near, far)

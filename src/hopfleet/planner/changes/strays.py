@@ -1,0 +1,89 @@
+"""Rare replies that an outage may have drawn, though it was too brief for `Rechecks` to see.
+
+They come from past their prefix's end, from further away than their vantage has met that router, or
+from an address to which no link leads. Their probes are sent again, and the builder sets aside each
+reply that is not repeated. Only saved rows are read, so a successor finds the same.
+"""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from hopfleet.core.findings import Ending, Purpose
+from hopfleet.core.probes import MAX_HOP_LIMIT, Outcome
+from hopfleet.maps.arrays import Array, hashed, octets, to_numpy
+from hopfleet.planner import constants
+from hopfleet.planner.changes.distances import SHORTEST_TURN, SLOTS, Distances
+from hopfleet.planner.repeats import Sent, repeat, sent_in
+from hopfleet.planner.tracing.tracer import Tracer
+from hopfleet.topology import outages
+
+RARE = 8  # replies alike, at most
+
+
+class Strays:
+    def __init__(self, tracer: Tracer, prefixes: int) -> None:
+        self._tracer, self._prober = tracer, tracer.prober
+        self._distances, self._counts = Distances(SLOTS), np.zeros(SLOTS, np.uint8)
+        self._suspects: list[pa.Table] = []
+        self._tracers = np.zeros(prefixes, np.uint16)  # the vantage that found each end
+        self._lengths = np.full(prefixes, MAX_HOP_LIMIT, np.uint8)
+
+    def read_ends(self, ends: pa.Table) -> None:
+        prefix, hop, vantage = (
+            to_numpy(ends[k].fill_null(0)) for k in ("prefix", "hop", "vantage")
+        )
+        stops = to_numpy(ends["ending"]) < Ending.LOOP
+        self._tracers[prefix], self._lengths[prefix] = vantage, np.where(stops, hop, MAX_HOP_LIMIT)
+
+    def read(self, hops: pa.Table) -> None:
+        """Take further results."""
+        field = pc.field
+        counts = (field("outcome") == Outcome.TIME_EXCEEDED.value) & (field("hop_limit") > 1)
+        counts &= (field("responder") != field("target")) & (field("purpose") == Purpose.MAP.value)
+        if not (hops := hops.filter(counts).combine_chunks()):
+            return
+        vantage, hop = to_numpy(hops["vantage"]), to_numpy(hops["hop_limit"])
+        is_far = self._distances.have_looped(hops, vantage, SHORTEST_TURN)
+        address = octets(to_numpy(hops["responder"])).view("<u4").T
+        slot = (hashed(vantage * is_far, hop * is_far, *address) >> 24) % SLOTS
+        slots, times = np.unique(slot, return_counts=True)
+        self._counts[slots] = np.minimum(self._counts[slots] + times, RARE + 1)
+        is_early = to_numpy(pc.equal(hops["step"], "census"))  # its prefix has no end yet
+        rows = hops.select([*Sent._fields, "outcome"]).append_column("slot", pa.array(slot))
+        self._suspects.append(rows.filter(is_early | (self._counts[slot] <= RARE)))
+
+    async def ask_again(self) -> None:
+        """About all the results so far."""
+
+        async def among(rows: pa.Table) -> None:
+            probes.extend(sent_in(rows.filter(self._are_odd(rows))))
+
+        tasks, probes = self._tracer.tasks, list[Sent]()
+        suspects, self._suspects = self._suspects, []
+        await tasks.gather(among(rows) for rows in suspects if rows)
+        await tasks.each(probes, self._ask, min(len(probes), constants.MOST_WALKS))
+
+    def _are_odd(self, rows: pa.Table) -> Array:
+        prefix, vantage, hop, slot = (
+            to_numpy(rows[name]) for name in ("prefix", "vantage", "hop_limit", "slot")
+        )
+        responders = rows["responder"].combine_chunks().dictionary_encode()
+        linked = self._tracer.proving.has_way_in
+        is_odd = np.array([not linked(each) for each in responders.dictionary.to_pylist()], bool)
+        is_odd = is_odd[to_numpy(responders.indices)]
+        is_odd |= self._distances.have_looped(rows, vantage, SHORTEST_TURN)
+        slack = 2 * SHORTEST_TURN * (vantage != self._tracers[prefix])  # its way may be longer
+        is_past = hop > self._lengths[prefix] + slack
+        found: Array = is_past | is_odd & (self._counts[slot] <= RARE)
+        return found
+
+    async def _ask(self, sent: Sent) -> None:
+        prober, sent = self._prober, sent._replace(purpose=Purpose.SAMPLE)
+        await prober.until(outages.due(sent.time))
+        likely = sent.responder
+        for times in 1, outages.REFUTING - 1:
+            asked = (repeat(prober, sent, [(likely, 0.9)], sent.prefix) for _ in range(times))
+            for result in await prober.tasks.gather(asked):
+                if not result or (likely := result.responder) == sent.responder:
+                    return
