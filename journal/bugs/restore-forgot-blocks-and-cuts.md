@@ -15,5 +15,5 @@ Stopping the fleet for a forgotten block too would have been shorter. But agents
 **Left, without a cure.** Until one agent that heard of it is in touch, [every byte in reach](agents-remember.md#what-is-left-has-no-cure) is as in a fleet that never had the block.
 Waiting for every agent would let one dead machine stop the fleet.
 
-**Tests.** The last in `tests/agent/test_guard.py`, and `test_a_forgotten_block_and_cut_hold_at_agents_that_never_heard_of_them` in `tests/fleet/test_remembering_agents.py`.
+**Tests.** `tests/agent/test_guard.py`, and `test_a_forgotten_block_and_cut_hold_at_agents_that_never_heard_of_them` in `tests/fleet/test_remembering_agents.py`.
 **Cost:** an agent's file holds the blocklist twice. A restored fleet whose inventory is not the last that was in force waits for one command.

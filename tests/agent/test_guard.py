@@ -101,3 +101,17 @@ def test_an_agent_that_never_heard_of_it_gets_it_if_the_fleet_had_signed_it(path
     assert live(None, 1, "a", beside=path)[0] == "ab"
     assert live(None, 1, "a", beside=path, fleet="another")[0] == "a"
     assert live(None, 3, "a", (1, 2), beside=path)[0] == "a"
+
+
+def test_a_write_that_failed_is_tried_again(tmp_path):
+    async def run():
+        (obstacle := tmp_path / "agents").touch()
+        running = asyncio.create_task((guard := Guard(obstacle / "oslo")).run(list))
+        guard.hear(History(version=7))
+        await asyncio.sleep(10)
+        obstacle.unlink()
+        await asyncio.sleep(100)
+        running.cancel()
+
+    simulate(run())
+    assert Guard(tmp_path / "agents" / "oslo").memory.version == 7

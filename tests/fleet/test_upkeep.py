@@ -1,5 +1,6 @@
 """One round goes through an upgrade, a growth, a backup and a restore, on real processes."""
 
+import asyncio
 import json
 import shutil
 import subprocess
@@ -10,14 +11,21 @@ import pytest
 from hopfleet.client import Client
 from hopfleet.coordinator.config import read_config
 from hopfleet.core import addresses
+from hopfleet.core.access import Entry
+from hopfleet.core.errors import InputError
 from hopfleet.core.release import RELEASE
+from hopfleet.core.staging import new_directory
+from hopfleet.fleet import upkeep
 from hopfleet.lab.faults import Evidence, Readers
 from hopfleet.lab.faults.promises import maps_are_whole_and_in_order
+from hopfleet.store.disk import Disk
+from hopfleet.store.marks import Marks
 from tests.fleet.flawed import LATER
 from tests.fleet.test_mishaps import FLAWED
 from tests.fleet.test_workers import until_probing
 from tests.support.deployment import CONFIG, PORTS, Deployment, free_range
 from tests.support.etcd import needs_etcd
+from tests.support.released import unpack
 from tests.support.rounds import assert_sound
 from tests.support.store import flip_bit
 
@@ -238,3 +246,24 @@ def test_a_backup_that_is_damaged_anywhere_replaces_nothing(site):
             harm(next(root.glob(f"harmed/replica/store/{pattern}")))
             assert "harmed" in site.run("restore", "harmed", CONFIG, "--name=a", status=2)
     assert sorted((root / "data").rglob("*")) == before
+
+
+def test_a_restore_that_was_cut_short_loses_no_revocation(tmp_path):
+    text = 'credentials = "k"\ndata = "data"\n[job]\ntargets = "t"\nvantages = "v"\n'
+    (path := unpack(tmp_path, "fourth") / "fleet.toml").write_text(
+        f'{text}[[replica]]\nname = "a"\nhost = "a"\n'
+    )
+    config, revoked = read_config(path), Entry(2, True, "token", "noc")
+    asyncio.run(Disk(config.store_dir("a")).remember(Marks(access={revoked.key: revoked})))
+    upkeep.restore(tmp_path / "backup", config, "a")
+    shutil.rmtree(config.data / "a")  # its last step
+    upkeep.restore(tmp_path / "backup", config, "a")
+    assert not upkeep.valid_tokens(config, "a")
+
+
+def test_a_mount_point_is_refused_before_anything_is_copied(site):
+    with (
+        pytest.raises(InputError, match="mount point"),
+        new_directory(site.small_disk("usb", 1).parent),
+    ):
+        pass

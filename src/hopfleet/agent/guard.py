@@ -23,7 +23,7 @@ from hopfleet.core.job import Edition, Prefix
 from hopfleet.net import Client, RpcError, Unavailable
 from hopfleet.relay.calls import BLOCKS, CHECKSUM_BYTES, REVOCATIONS, SWAP, Blocks, Enquiry, Swap
 
-RETRY_S = 0.5
+RETRY_S, REWRITE_S = 0.5, 60.0  # after a failed call, and a failed write
 REPORT_S = 5.0  # between reports of blocks that the fleet lacks
 FETCH_S, SWAP_S = 10.0, 60.0  # for a piece of a list, and for a whole one
 
@@ -155,7 +155,10 @@ class Guard:
             try:
                 await asyncio.to_thread(_write, self._path, stored)
             except OSError as error:
-                log.warning("the blocklist will not outlast this process: %s", error)
+                log.warning("the blocklist is not on disk yet: %s", error)
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(self._has_changed.wait(), REWRITE_S)
+                self._has_changed.set()
 
 
 async def _with_any(

@@ -14,6 +14,8 @@ def new_directory(directory: Path) -> Iterator[Path]:
     if directory.exists() and any(directory.iterdir()):
         raise InputError(f"{directory} already exists, and is not empty")
     directory = directory.resolve()
+    if directory.is_mount():
+        raise InputError(f"{directory} is a mount point; name a new directory inside it")
     directory.parent.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(dir=directory.parent) as scratch:
         yield (staged := Path(scratch, directory.name))

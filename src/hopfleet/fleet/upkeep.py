@@ -62,7 +62,8 @@ def restore(backup: Path, config: Config, name: str) -> tuple[Contents, Path | N
         contents = checked(store := shutil.copytree(backup / _INSIDE, Path(at) / _INSIDE))
         (store / CONTENTS).unlink()
         mark_restored(store)
-        since = (read_marks(config.store_dir(each)).legacy for each in outdated)
+        set_aside = config.data.glob(f"{name}.replaced-*/*/{STORE}")  # as by one that was cut short
+        since = (read_marks(each).legacy for each in (*map(config.store_dir, outdated), *set_aside))
         asyncio.run(Disk(store).remember(reduce(or_, since)))
         os.sync()
         folders = (owner + end for owner in outdated for end in (CONTROL_SUFFIX, API_SUFFIX, ""))
