@@ -1,7 +1,9 @@
 """Probes, their results, and the exchange in which an agent trades one for the other."""
 
 import zlib
+from collections.abc import Sequence
 from enum import IntEnum
+from statistics import median
 
 import msgspec
 
@@ -12,6 +14,7 @@ MAX_FLOW = 0xFFFF
 ADDRESS_UNREACHABLE = 3  # the code with which a router says that no host has an address
 PORT_UNREACHABLE = 4  # the code with which a host answers a UDP probe
 LONG_LOOK = 9  # unanswered hops past a router, after which a trace ends
+TIMINGS = 8  # probes, whose quickest reply gives a watched pair its round trip
 
 # A probe leaves within this long after its slot, or not at all, by the agent's reading of the
 # shard's clock. That is off by half the difference between the two directions' delays, and so by
@@ -30,6 +33,11 @@ def steady_flow(target: Address) -> int:
 def distance_of(hop_limit: int, quoted: int) -> int:
     """How far away a reply's sender is at most, by what was left of the hop limit."""
     return hop_limit - quoted + 1 if 0 < quoted <= hop_limit else hop_limit
+
+
+def spread_ms(times: Sequence[float]) -> float | None:
+    """From the least of these round trips to their median. None for so few that all may be late."""
+    return median(times) - min(times) if 2 * len(times) > TIMINGS else None
 
 
 class Method(IntEnum):

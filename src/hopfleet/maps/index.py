@@ -553,6 +553,13 @@ class TargetTimes:
 
 
 @dataclass(frozen=True)
+class TargetSpreads:
+    """The same rows."""
+
+    ms: Array = field(default_factory=_no_rows)  # from `spread_ms`, or NONE
+
+
+@dataclass(frozen=True)
 class Identities:
     """By address: what the budget took it for at the round's end. Empty if it saved no hosts."""
 
@@ -618,6 +625,7 @@ class Index:
     watched_ends: WatchedEnds = field(default_factory=WatchedEnds)
     delays: Delays = field(default_factory=Delays)
     target_times: TargetTimes = field(default_factory=TargetTimes)
+    target_spreads: TargetSpreads = field(default_factory=TargetSpreads)
     exchanges: Exchanges = field(default_factory=Exchanges)
     times: Times = field(default_factory=Times)
     owners: Owners = field(default_factory=Owners)

@@ -10,7 +10,7 @@ import numpy as np
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Ending
-from hopfleet.core.probes import LONG_LOOK, Outcome, Result
+from hopfleet.core.probes import LONG_LOOK, Outcome, Result, spread_ms
 from hopfleet.maps import index as ix
 from hopfleet.maps.arcs import rows_at, rows_under
 from hopfleet.maps.arrays import NONE, Array, find, search
@@ -23,7 +23,7 @@ from hopfleet.topology.trace import distance, is_about_a_port
 
 
 class _Reading(NamedTuple):
-    """The first eight are as in `WatchedEnds` and `TargetTimes`."""
+    """The first nine are as in `WatchedEnds`, `TargetTimes` and `TargetSpreads`."""
 
     ending: int
     code: int
@@ -33,6 +33,7 @@ class _Reading(NamedTuple):
     is_shown: bool = False
     basis: int = NONE
     target_ms: float = 0.0
+    spread_ms: float = NONE
     cells: Sequence[int] = ()  # none if the tree's path is better
     leaves_tree: bool = False
 
@@ -50,8 +51,8 @@ def with_traces(index: ix.Index, traces: Mapping[int, list[Result]]) -> ix.Index
     ]
     owner, hop, cell, leaves = np.array(rows, np.int64).reshape(-1, 4).T
     key, cell = ix.reply_key(ix.high(owner), ix.low(owner), hop, 0), cell.astype(np.int32)
-    types = np.uint8, np.uint8, np.uint8, np.int32, np.float32, bool, np.int8, np.float32
-    *columns, times = (
+    types = np.uint8, np.uint8, np.uint8, np.int32, np.float32, bool, np.int8, *[np.float32] * 2
+    *columns, times, spreads = (
         np.array([each[n] for each in readings], dtype) for n, dtype in enumerate(types)
     )
     return replace(
@@ -60,6 +61,7 @@ def with_traces(index: ix.Index, traces: Mapping[int, list[Result]]) -> ix.Index
         watched=ix.Traces(key, cell),
         watched_ends=ix.WatchedEnds(pairs, *columns),
         target_times=ix.TargetTimes(times),
+        target_spreads=ix.TargetSpreads(spreads),
     )
 
 
@@ -126,7 +128,8 @@ class _Trace:
         if arrival := self._trace.arrival:
             answer = arrival.responder, arrival.outcome
             times = [r.rtt_ms for r in self._seen if (r.responder, r.outcome) == answer]
-            reading = reading._replace(target_ms=min(times))
+            spread = NONE if (it := spread_ms(times)) is None else it
+            reading = reading._replace(target_ms=min(times), spread_ms=spread)
         if not (hops := sorted(self._routers)):
             return reading
         top, addresses = hops[-1], [self._routers[hop] for hop in hops]

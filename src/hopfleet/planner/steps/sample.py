@@ -18,7 +18,7 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import NAMELESS
 from hopfleet.core.findings import Findings, Purpose
 from hopfleet.core.job import Job
-from hopfleet.core.probes import Outcome, Result
+from hopfleet.core.probes import TIMINGS, Outcome, Result
 from hopfleet.core.tasks import Group
 from hopfleet.maps.hops import results_in
 from hopfleet.planner import constants
@@ -29,6 +29,7 @@ from hopfleet.topology.trace import Trace, is_from_host
 
 # For the repeats of a silent hop. A refusal may be late, and the first may find no token.
 _WATCHED_WAITS = (constants.DISCOVERY_S,) * 2 + (0.0,) * (rules.SILENCES - 3)
+_TIMING_S = 0.5  # between repeats, so that one queue does not delay them all
 
 
 def sample_of(job: Job) -> list[tuple[int, int]]:
@@ -95,6 +96,7 @@ class Sample:
             else:  # its way may be one that no tree has
                 await self._proving.prove_all(flow)
                 self._proving.note_silences(flow, range(constants.LONGEST_PATH))
+                await self._time(flow, trace)
             return self._prober.note("full_traces", *pair)
         self._failures[pair] += vantage in self._prober.alive
         if self._failures[pair] < constants.STRIKES:
@@ -134,6 +136,14 @@ class Sample:
             if ends.has_ended(trace) or _runs_dry(results):
                 break
         return trace
+
+    async def _time(self, flow: Flow, trace: Trace) -> None:
+        """One reply may be late, so the monitor could tell no fall from it."""
+        hop = trace.arrival.hop_limit if trace.arrival else trace.top
+        spender = _spender(trace.arrival) if trace.arrival else trace.routers.get(hop)
+        for _ in range(TIMINGS - 1 if hop else 0):
+            await self._prober.sleep(_TIMING_S)
+            await self._ask([flow], hop, [(spender, 1.0)], "timing")
 
     async def _meet_target(self, first: Flow, trace: Trace) -> None:
         """A path ends before the target's own address. If that is a router's, the flows to the
