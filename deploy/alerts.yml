@@ -72,18 +72,19 @@ groups:
         annotations:
           summary: The webhook is not taking events. The leader's log says why.
   - name: network
+    # These metrics are absent while there is no leader, which must resolve no alert.
     rules:
       - alert: LinkIsDown
-        expr: max(hopfleet_open_events{kind="link_down"}) > 0
+        expr: max(hopfleet_open_events{kind="link_down"} or last_over_time(hopfleet_open_events{kind="link_down"}[2m])) > 0
         annotations:
           summary: "{{ $value }} links are down. `hopfleet events` names them."
       - alert: WatchedPairIsUnreachable
-        expr: max by (vantage, prefix) (hopfleet_pair_reachable) == 0
+        expr: max by (vantage, prefix) (hopfleet_pair_reachable or last_over_time(hopfleet_pair_reachable[2m])) == 0
         for: 3m
         annotations:
           summary: "{{ $labels.vantage }} no longer reaches {{ $labels.prefix }}."
       - alert: WatchedPairIsRerouted
-        expr: min by (vantage, prefix) (hopfleet_pair_path_changed) == 1
+        expr: min by (vantage, prefix) (hopfleet_pair_path_changed or last_over_time(hopfleet_pair_path_changed[2m])) == 1
         for: 3m
         annotations:
           summary: "{{ $labels.vantage }} to {{ $labels.prefix }} has left the mapped path."

@@ -15,15 +15,15 @@ FREE = 'replica_disk_free_bytes{replica="a"}'
 pytestmark = pytest.mark.skipif(not shutil.which("promtool"), reason="needs promtool")
 
 
-def firing(directory, series, minutes):
-    """The alerts' names, after so long. A series has a sample for every four minutes."""
+def firing(directory, series, minutes, step="4m"):
+    """The alerts' names, after so long. A series has a sample for every `step`."""
     series = {'replica_up{replica="a"}': "1+0x400"} | series
     test = {
-        "interval": "4m",
+        "interval": step,
         "input_series": [{"series": f"hopfleet_{k}", "values": v} for k, v in series.items()],
         "promql_expr_test": [{"expr": 'ALERTS{alertstate="firing"}', "eval_time": f"{minutes}m"}],
     }
-    content = {"rule_files": [str(RULES)], "evaluation_interval": "4m", "tests": [test]}
+    content = {"rule_files": [str(RULES)], "evaluation_interval": step, "tests": [test]}
     (file := directory / "test.yml").write_text(json.dumps(content))
     done = subprocess.run(["promtool", "test", "rules", file], capture_output=True, text=True)
     names = set(re.findall(r'alertname="(\w+)"', done.stdout + done.stderr))
@@ -62,3 +62,9 @@ def test_a_disk_is_filling_only_by_a_days_trend(tmp_path, free, minutes, fires):
 def test_an_alert_fires_just_while_its_trouble_lasts(tmp_path, metric, well, ill, alert):
     series = {metric: f"{ill}+0x40 {well}+0x40"}
     assert [firing(tmp_path, series, minutes) for minutes in (160, 320)] == [{alert}, set()]
+
+
+def test_a_change_of_leader_resolves_no_alert(tmp_path):
+    ills = {'open_events{kind="link_down"}': 1, "pair_reachable": 0, "pair_path_changed": 1}
+    series = {metric: f"{ill}+0x9 stale" for metric, ill in ills.items()}
+    assert len(firing(tmp_path, series, 10, step="1m")) == 3

@@ -2,7 +2,7 @@ from itertools import islice
 
 import pytest
 
-from hopfleet.core.events import Kind
+from hopfleet.core.events import Kind, Witness
 from hopfleet.events import log
 from hopfleet.events.log import EventLog, LogEntry, Query
 from hopfleet.events.reading import read_events
@@ -49,7 +49,22 @@ def test_an_event_that_is_older_than_its_subjects_last_is_not_saved():
 def test_a_monitor_is_told_all_of_what_is_open_or_has_changed_lately():
     kept = filled(3)
     kept.apply(LogEntry(kept.news([change(0, "", at=200), change(1, "", at=300)])))
-    assert [each.id for each in kept.history(250)] == [2, 3, 5]
+    assert [each.id for each in kept.history(250 + log.FOR_GOOD_S)] == [2, 3, 5]
+
+
+def test_origins_that_join_a_shared_event_are_saved_without_another():
+    def lost(n):
+        witnesses = (Witness("v", f"3fff:{n}::1", 0, 5, "2001:db8::1"),)
+        return change("reach past x", at=100 + n, kind=Kind.UNREACHABLE, witnesses=witnesses)
+
+    kept, saved = EventLog(), [b""]
+    for reported in [lost(0), lost(1)], [lost(0), lost(2)]:
+        kept.apply(entry := kept.entry_for(reported))
+        saved.append(log.encoded(entry))
+    for each in kept, EventLog.replayed(saved), EventLog.replayed([log.encoded(kept)]):
+        assert [len(it.witnesses) for it in (*each.events, *each.history(0))] == [1, 3]
+    kept.apply(kept.entry_for([lost(3), change("reach past x", "", at=200, kind=Kind.REACHABLE)]))
+    assert not kept.joined
 
 
 def test_a_new_map_ends_no_outage():

@@ -11,19 +11,13 @@ from hopfleet.lab.simulator.watch import Watch
 FOR_GOOD_S = 1e6
 
 
-class Scene:
-    """A drawing whose links can all fail, with its map."""
+class Sketch:
+    """A drawing whose links can all fail."""
 
-    def __init__(self, drawing, directory, watched=(), down=None):
+    def __init__(self, drawing):
         self.drawing, network = drawing, drawing.network()
         network.edges["redundant"] = True
         self.network = dataclasses.replace(network, failures=network.failures[:0])
-        self.job = dataclasses.replace(self.network.job(), watched=watched)
-        mapped = self.network.without_link(self.link(down)) if down else self.network
-        self.map = simulate(mapped, self.job, directory).map_dir
-
-    def watch(self, job=None, **options):
-        return Watch(self.network, job or self.job, self.map, **options)
 
     def link(self, ends):
         edges, (near, far) = self.network.edges, self.drawing.routers(ends)
@@ -41,6 +35,19 @@ class Scene:
 
     def told(self, events):
         return [f"{each.kind} {self.names([each.near, each.far])}" for each in events]
+
+
+class Scene(Sketch):
+    """With its map."""
+
+    def __init__(self, drawing, directory, watched=(), down=None):
+        super().__init__(drawing)
+        self.job = dataclasses.replace(self.network.job(), watched=watched)
+        mapped = self.network.without_link(self.link(down)) if down else self.network
+        self.map = simulate(mapped, self.job, directory).map_dir
+
+    def watch(self, job=None, **options):
+        return Watch(self.network, job or self.job, self.map, **options)
 
 
 def backbone(chain="core A B C", **shape):

@@ -6,13 +6,13 @@ import numpy as np
 import pytest
 
 from hopfleet.core.job import Prefix
+from hopfleet.events.render import headline
 from hopfleet.lab.emulator import Change, Kind, Transient
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Hashed, Source
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
 from hopfleet.lab.simulator.watch import Watch
 from tests.monitor.scenes import FOR_GOOD_S, Scene, backbone, with_spare
-from tests.support.known import known_issue
 
 
 def diamond():
@@ -26,6 +26,7 @@ def spare(tmp_path_factory):
 
 FAILURES = {
     "a way round": (with_spare, "A B"),
+    "a silent way round": (lambda: with_spare().set("X", silent=1).set("B", echoes=True), "A B"),
     "loopbacks": (lambda: with_spare(A=Source.LOOPBACK, B=Source.LOOPBACK), "A B"),
     "egress before": (lambda: with_spare(A=Source.TO_DESTINATION), "A B"),
     "egress after": (lambda: with_spare(B=Source.TO_DESTINATION), "A B"),
@@ -41,10 +42,9 @@ FAILURES = {
         lambda: diamond().set("B", source=Source.LOOPBACK),
         "A p",
     ),
-    "out of a diamond into a loopback": pytest.param(
-        lambda: diamond().set("B", source=Source.LOOPBACK),
+    "out of a diamond into a loopback": (
+        lambda: diamond().set("B", source=Source.LOOPBACK).set("p q", inventory=True),
         "p B",
-        marks=known_issue("A failed link out of a diamond"),
     ),
     "toward one origin": (lambda: backbone().widen("C e0", 2), "C e0"),
     "amid loss": (lambda: backbone(loss=0.05).widen("A B", 2), "A B"),
@@ -160,10 +160,27 @@ def test_a_link_returns_after_a_map_that_lacks_it(source, tmp_path):
     assert scene.told(watch.run(70)) == ["link_up A B"]
 
 
-@known_issue("A link that a better route has emptied")
-def test_a_new_link_is_no_failure_of_those_that_it_relieves(tmp_path):
+def test_a_link_that_a_new_one_may_have_emptied_is_not_said_to_have_failed(tmp_path):
+    """No probe can tell the two apart, since none is routed across the link."""
     scene = Scene(with_spare().set("X B", echoes=True), tmp_path, down="A B")
-    assert scene.told(scene.watch().run(90)) == ["link_up A B"]
+    (failed := scene.watch()).change(scene.fail("X B"))
+    for (event,) in scene.watch().run(90), failed.run(90):
+        assert scene.told([event]) == ["link_down X B"] and event.may_be_idle
+        assert headline(event).endswith("is down, or has lost its flows to a better route")
+
+
+@pytest.mark.parametrize(("ends", "transient"), [("A B", None), ("B C", Transient.BLACK_HOLE)])
+def test_a_link_is_surely_down_if_its_own_address_is_turned_aside_or_lost(spare, ends, transient):
+    (watch := spare.watch()).change(spare.fail(ends, transient))
+    assert headline(watch.run(60)[0]).endswith("is down")
+
+
+def test_a_branch_that_may_be_a_parallel_link_is_not_said_to_have_failed(tmp_path):
+    """Nothing tells p and q apart, so a failed link of a bundle would give the same packets."""
+    scene = Scene(diamond().set("B", source=Source.LOOPBACK), tmp_path)
+    (watch := scene.watch()).change(scene.fail("p B"))
+    (event,) = watch.run(80)
+    assert event.may_be_idle
 
 
 def test_a_link_that_a_new_one_has_emptied_is_named_once_until_flows_cross_it(tmp_path):

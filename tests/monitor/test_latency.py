@@ -1,9 +1,10 @@
 """Round trips of watched pairs."""
 
+import pytest
+
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Quirk
 from tests.monitor.scenes import Scene, next_round
-from tests.support.known import known_issue
 
 
 def test_routers_that_answer_late_at_random_are_no_event(tmp_path):
@@ -25,9 +26,12 @@ def test_a_pair_is_timed_at_its_target_and_through_a_new_map(tmp_path):
     assert [(it.subject, it.state) for it in watch.run(130)] == [(event.subject, "")]
 
 
-@known_issue("A fall in latency just before a new monitor")
-def test_a_fall_before_the_monitors_first_timing_is_an_event(tmp_path):
-    drawing = Drawing().sites("core e# last#", 2, 2, [Fate.DARK]).set("last0", late_s=0.1)
-    scene = Scene(drawing, tmp_path, watched=((0, 0),))
-    scene.network.routers["late_s"] = 0
-    assert [each.kind for each in scene.watch().run(130)] == ["latency"]
+@pytest.mark.parametrize("fate", [Fate.DARK, Fate.ANSWERS])
+def test_a_fall_before_the_monitors_first_timing_is_an_event(fate, tmp_path):
+    drawing = Drawing().sites("core e# last#", 2, 2, [fate])
+    (network := drawing.network()).edges["delay_s"] += 0.01
+    drawing.network = lambda: network
+    watch = Scene(drawing, tmp_path, watched=((0, 0),)).watch()
+    for step_s, is_open in (-0.01, True), (0.01, False):
+        network.edges["delay_s"] += step_s
+        assert [(it.kind, bool(it.state)) for it in watch.run(130)] == [("latency", is_open)]

@@ -1,6 +1,6 @@
 """Random changes, amid rounds, pauses and faults: each must give one event, and nothing else any.
 
-`python -m tests.monitor.test_model FIRST LAST` tries a range of seeds.
+`python -m tests.monitor.test_model FIRST LAST` tries a range of seeds, on wide networks.
 """
 
 import sys
@@ -18,7 +18,7 @@ from hopfleet.lab.emulator.tables import Source
 from hopfleet.lab.simulator import Incident, Mishap
 from tests.monitor.scenes import FOR_GOOD_S, Scene
 
-VANTAGES = 4
+VANTAGES, PEERS = 4, 3
 LASTS_S = 200  # of one monitor's undisturbed work, for each change
 STANDBYS = {
     "longer": ("A B", "A X B"),
@@ -38,10 +38,11 @@ class Subject:
     is_settled: bool = True
 
 
-def draw(random):
-    """Backbones with three origins each, and two origins with a second provider."""
+def draw(random, is_wide):
+    """Backbones with three origins each, and two origins with a second provider. A wide network
+    has every shape of backbone, an exchange, and routers of which half answer probes."""
     drawing, shapes = Drawing(VANTAGES, seed=random.randrange(999)), [*STANDBYS, "bundle"]
-    for n, shape in enumerate(shapes := random.sample(shapes, 3)):
+    for n, shape in enumerate(shapes := random.sample(shapes, len(shapes) if is_wide else 3)):
 
         def own(chain, n=n):
             return " ".join(f"{name}{n}" for name in chain.split())
@@ -55,25 +56,36 @@ def draw(random):
         if shape == "loopback":
             drawing.set(own("B"), source=Source.LOOPBACK)
     drawing.sites("core P e# last#", 2, 3)
-    for n in 9, 10:
+    for n in (first := 3 * len(shapes)), first + 1:
         drawing.reroute(f"P e{n}", f"P Q{n} R{n} S{n} e{n}", FOR_GOOD_S)
+    for n in range(PEERS * is_wide):
+        drawing.sites(f"core IX M{n} N{n} e# last#", 2, 2)
+        drawing.reroute(f"IX M{n} N{n}", f"IX T{n} U{n} N{n}", FOR_GOOD_S)
+        drawing.set(f"M{n}", answers_from=f"2001:db8:ee:1:0:a506:450{n}:1")
+    for name in drawing.names * is_wide:
+        drawing.set(name, echoes=random.random() < 0.5)
     return drawing, shapes
 
 
 def subjects_of(scene, shapes):
     network, edges = scene.network, scene.network.edges
+
+    def links(shape, ends):
+        near, far = scene.drawing.routers(ends)
+        for edge in edges[(edges["near"] == near) & (edges["far"] == far)][:3]:
+            fars = network.address(edge["ingress"]), network.addresses_of(far)[0]
+            kinds = Kind.LINK_DOWN, Kind.LINK_UP
+            changes = tuple(Change(kind, int(edge["link"])) for kind in kinds)
+            yield Subject(f"{shape} {ends} {edge['link']}", changes, kinds, (near, fars))
+
+    for n in range(PEERS * ("IX" in scene.drawing.names)):
+        yield from links("exchange", f"IX M{n}")
     for n, shape in enumerate(shapes):
-        for ends in f"A{n} B{n}", f"D{n} E{n}":
-            near, far = scene.drawing.routers(ends)
-            for edge in edges[(edges["near"] == near) & (edges["far"] == far)][:3]:
-                fars = network.address(edge["ingress"]), network.addresses_of(far)[0]
-                kinds = Kind.LINK_DOWN, Kind.LINK_UP
-                changes = tuple(Change(kind, int(edge["link"])) for kind in kinds)
-                yield Subject(f"{shape} {ends} {edge['link']}", changes, kinds, (near, fars))
+        yield from (*links(shape, f"A{n} B{n}"), *links(shape, f"D{n} E{n}"))
         kinds = Kind.UNREACHABLE, Kind.REACHABLE
         changes = tuple(Change(kind, 3 * n) for kind in kinds)
         yield Subject(f"origin {3 * n}", changes, kinds, network.routes["asn"].item(3 * n))
-    for n in 9, 10:
+    for n in 3 * len(shapes), 3 * len(shapes) + 1:
         changes, asn = (scene.fail(f"P e{n}"), scene.mend(f"P e{n}")), network.routes["asn"].item(n)
         yield Subject(f"route {n}", changes, ("rerouted", "rerouted"), asn)
 
@@ -95,25 +107,34 @@ def disturb(watch, random, directory):
     return True
 
 
-def play(seed, directory, changes):
-    random = Random(seed)
-    drawing, shapes = draw(random)
-    scene = Scene(drawing, directory / "first")
-    watch, subjects = scene.watch(seed=seed), list(subjects_of(scene, shapes))
-    calm_since, left = 0.0, changes
+def make_changes(watch, subjects, random, left, is_interrupted, at_once=1):
+    """`is_interrupted` may disturb the monitor, and tells whether its work has begun anew."""
+    calm_since = 0.0
     while left or not all(each.is_settled for each in subjects) or watch.has_round:
         had_round = watch.has_round
         watch.run(random.uniform(1, 20))
         is_due = left and random.random() < 0.05
-        if had_round != watch.has_round or (is_due and disturb(watch, random, directory)):
+        if had_round != watch.has_round or is_interrupted(is_due):
             calm_since = watch.world.now
         for each in subjects:
             if each.log and watch.world.now > max(each.log[-1].at_s, calm_since) + LASTS_S:
                 each.is_settled = True
-        if left and (subject := random.choice(subjects)).is_settled and random.random() < 0.4:
-            subject.log.append(watch.change(subject.changes[len(subject.log) % 2]))
-            subject.is_settled, left = False, left - 1
+        for _ in range(at_once):
+            if left and (subject := random.choice(subjects)).is_settled and random.random() < 0.4:
+                subject.log.append(watch.change(subject.changes[len(subject.log) % 2]))
+                subject.is_settled, left = False, left - 1
     watch.run(LASTS_S)
+
+
+def play(seed, directory, changes, is_wide=False):
+    def is_interrupted(is_due):
+        return is_due and disturb(watch, random, directory)
+
+    random = Random(seed)
+    drawing, shapes = draw(random, is_wide)
+    scene = Scene(drawing, directory / "first")
+    watch, subjects = scene.watch(seed=seed), list(subjects_of(scene, shapes))
+    make_changes(watch, subjects, random, changes, is_interrupted, 5 if is_wide else 1)
     return scene, watch, subjects
 
 
@@ -150,5 +171,5 @@ def test_each_change_is_one_event(seed, tmp_path):
 if __name__ == "__main__":
     for seed in range(int(sys.argv[1]), int(sys.argv[2]) + 1):
         with tempfile.TemporaryDirectory() as scratch:
-            found = list(faults(*play(seed, Path(scratch), changes=40)))
+            found = list(faults(*play(seed, Path(scratch), changes=100, is_wide=True)))
         print(f"seed {seed}: {len(found)} faults", *found, sep="\n  ", flush=True)

@@ -7,7 +7,6 @@ from hopfleet.lab.emulator import Transient
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate
 from tests.monitor.scenes import FOR_GOOD_S, Scene, next_round
-from tests.support.known import known_issue
 
 
 def outages(events):
@@ -19,15 +18,7 @@ def without_answers(draft, routers):
     return lambda *probe: None if (it := draft(*probe)) and it.router in routers else it
 
 
-@pytest.mark.parametrize(
-    "way",
-    [
-        "Q",
-        "Q R",
-        "Q R S",
-        pytest.param("Q R S T U V", marks=known_issue("An outage of dark targets after a reroute")),
-    ],
-)
+@pytest.mark.parametrize("way", ["Q", "Q R", "Q R S", "Q R S T U V"])
 def test_a_new_way_to_the_router_that_drops_ends_no_outage(way, tmp_path, monkeypatch):
     drawing = Drawing().sites("core P a# b# drop# c# d# e# last#", 2, 4, [Fate.DARK])
     scene = Scene(drawing.reroute("P a1", f"P {way} drop1", FOR_GOOD_S), tmp_path)
@@ -36,6 +27,19 @@ def test_a_new_way_to_the_router_that_drops_ends_no_outage(way, tmp_path, monkey
     assert outages(watch.run(180)) == ["unreachable"]
     watch.change(scene.fail("P a1"))
     assert outages(watch.run(150)) == []
+    monkeypatch.undo()
+    assert outages(watch.run(150)) == [""]
+
+
+@pytest.mark.parametrize("echoes", [False, True])
+def test_an_outage_ends_by_a_way_without_any_mapped_address(echoes, tmp_path, monkeypatch):
+    drawing = Drawing().sites("core P a# b# drop# c# d# e# last#", 2, 4, [Fate.DARK])
+    drawing.reroute("P a1", "P Q last1", FOR_GOOD_S).set("last1", echoes=echoes)
+    watch = (scene := Scene(drawing, tmp_path)).watch()
+    beyond = drawing.routers("c1 d1 e1 last1")
+    monkeypatch.setattr(watch.routers, "draft", without_answers(watch.routers.draft, beyond))
+    assert outages(watch.run(180)) == ["unreachable"]
+    watch.change(scene.fail("P a1"))
     monkeypatch.undo()
     assert outages(watch.run(150)) == [""]
 
@@ -60,7 +64,6 @@ def test_a_new_map_leaves_an_outage_total_for_far_vantages(tmp_path, monkeypatch
     assert outages(next_round(watch, tmp_path) + watch.run(300)) == []
 
 
-@known_issue("An outage of many origins can end with the first")
 def test_a_shared_outage_outlasts_one_origins_return_after_a_round(tmp_path):
     drawing = Drawing().sites("core A B C e# m# last#", 3, 3, [Fate.ANSWERS])
     drawing.sites("core f# g# h# i# j# last#", 2, 3, [Fate.ANSWERS])
@@ -75,7 +78,10 @@ def test_a_shared_outage_outlasts_one_origins_return_after_a_round(tmp_path):
     watch.change(scene.mend("B C"))  # or the routers would keep their stale routes
     watch.change(scene.fail(f"C e{origin}"))  # which moves it to its other provider
     watch.change(scene.fail("B C", Transient.BLACK_HOLE))
-    assert "" not in outages(watch.run(150))
+    assert not outages(watch.run(150))
+    for other in {0, 1, 2} - {origin}:
+        watch.change(scene.fail(f"C e{other}"))
+    assert outages(watch.run(150)) == [""]
 
 
 def test_a_reroute_that_an_earlier_release_saved_ends(tmp_path):
@@ -92,14 +98,15 @@ def test_a_reroute_that_an_earlier_release_saved_ends(tmp_path):
     assert [(it.subject, it.state, it.paths) for it in watch.run(130)] == [(event.subject, "", 12)]
 
 
-@known_issue("A `latency` event from before an upgrade")
 def test_a_latency_event_that_was_timed_at_the_last_router_ends(tmp_path):
-    """As an earlier release saved it, for a host that lies 60 ms past that router."""
-    drawing = Drawing().sites("core e# last#", 2, 2, [Fate.ANSWERS])
+    """As an earlier release saved it, for a router that answers 100 ms later than the host."""
+    drawing = Drawing().sites("core e# last#", 2, 2, [Fate.ANSWERS]).set("last0", late_s=0.1)
     scene = Scene(drawing, tmp_path, watched=((0, 0),))
     edges = scene.network.edges
     edges["delay_s"][is_slow := edges["link"] == scene.link("e0 last0")] += 0.09
     (event,) = scene.watch().run(130)
-    edges["delay_s"][is_slow] -= 0.06  # what is left stands for the way to the host
-    watch = scene.watch(events=(replace(event, rtt_after_ms=event.rtt_after_ms - 60),))
-    assert [each.state for each in watch.run(130)] == [""]
+    times = {name: getattr(event, name) + 100 for name in ("rtt_before_ms", "rtt_after_ms")}
+    watch = scene.watch(events=(replace(event, witnesses=(), **times),))
+    assert not watch.run(130)
+    edges["delay_s"][is_slow] -= 0.09
+    assert [each.state for each in watch.run(260)] == [""]

@@ -10,6 +10,7 @@ from types import SimpleNamespace
 import pytest
 
 from hopfleet.coordinator import events
+from hopfleet.core.events import Reading
 from hopfleet.events import log
 from hopfleet.store import Fenced, files
 from hopfleet.store.chain import kept_chain
@@ -21,9 +22,9 @@ from tests.support.store import flip_bit, stalls
 class Leader(events.EventWriter):
     """It never learns of a successor but from the store."""
 
-    def __init__(self, cluster, epoch):
+    def __init__(self, cluster, epoch, webhook=None):
         chain = cluster.client(f"leader{epoch}").events(epoch)
-        super().__init__(SimpleNamespace(webhook=None), chain, lambda: True)
+        super().__init__(SimpleNamespace(webhook=webhook, credentials=None), chain, lambda: True)
         self.running = asyncio.create_task(self.until_fenced())
 
     async def until_fenced(self):
@@ -144,3 +145,23 @@ async def test_no_id_is_used_again_however_often_a_backup_is_restored(cluster, b
             assert await leader.takes(change(each))
         *kept, first, second = (each.id for each in leader.saved.events)
         assert kept == [1] * before and used < first == second - 1
+
+
+async def test_a_new_leader_knows_the_pairs_that_are_lost(cluster):
+    def read(prefix, reached, age_s=0):
+        return Reading("v", prefix, time.time() - age_s, reached, True, (), None)
+
+    await (await cluster.start()).settle()
+    leader, lost = await Leader(cluster, 1).ready(), read("lost", False)
+    await leader.report([], [lost, read("back", False), read("old", False, age_s=400)])
+    await leader.report([], [read("back", True)])
+    assert (await Leader(cluster, 2).ready()).monitoring(0).readings == [lost]
+
+
+async def test_a_webhook_gets_no_events_from_while_there_was_none(cluster, monkeypatch):
+    monkeypatch.setattr(Leader, "_deliver", lambda _: asyncio.sleep(0))
+    await (await cluster.start()).settle()
+    for epoch, webhook in enumerate(["old", None, "new"], 1):
+        leader = Leader(cluster, epoch, webhook)
+        assert await leader.takes(change(epoch))
+    assert leader.saved.backlog == 1

@@ -11,6 +11,7 @@ from typing import NoReturn
 from hopfleet.control.tenure import holders
 from hopfleet.coordinator import calls, reporting
 from hopfleet.coordinator.config import Config
+from hopfleet.coordinator.reporting import READING_S
 from hopfleet.coordinator.state import read_state
 from hopfleet.coordinator.view import View
 from hopfleet.core.errors import HopfleetError
@@ -23,7 +24,6 @@ from hopfleet.store.transfer import together
 
 LINK_ENTRIES = 5000  # records and events, after which a snapshot takes their place
 IDS_PER_S = 100  # of Unix time. Nothing else is sure to be past the ids of events that are lost
-READING_S = 300.0  # after which a pair's last trace says nothing about the present
 SILENT_S = 30.0  # outlasts a monitor's restart
 LEAST_RETRY_S, MOST_RETRY_S = 0.25, 15.0
 
@@ -42,7 +42,7 @@ class EventWriter:
         self._waiting: asyncio.Queue[tuple[LogEntry, asyncio.Future[None]]] = asyncio.Queue()
         self._grown = asyncio.Event()
         self._heard_at = -math.inf
-        self._readings: dict[tuple[str, str], tuple[float, Reading]] = {}
+        self._readings: dict[str, tuple[float, Reading]] = {}
 
     async def run(self) -> None:
         if await self._chain.first_link():  # a fleet without events writes nothing
@@ -57,9 +57,9 @@ class EventWriter:
 
     async def report(self, events: list[Event], readings: Sequence[Reading] = ()) -> None:
         self._heard_at = now = time.monotonic()
-        self._readings |= {(each.vantage, each.prefix): (now, each) for each in readings}
-        if events:
-            await self._save(LogEntry(events))
+        self._readings |= {each.pair: (now, each) for each in readings}
+        if events or self.saved.astray or any(each.is_astray for each in readings):
+            await self._save(LogEntry(events, readings=[*readings]))
 
     async def history(self, since: float) -> list[Event]:
         """With all that was reported before."""
@@ -95,8 +95,14 @@ class EventWriter:
         if chain.is_broken or (generation and generation.isdisjoint(saved.generation)):
             saved.latest = max(saved.latest, int(IDS_PER_S * time.time()))
             saved.generation = generation
-        if self._config.webhook and saved.delivered is None:
+        if not self._config.webhook:
+            saved.delivered = None
+        elif saved.delivered is None:
             saved.delivered = saved.latest
+        ages_s = {pair: time.time() - each.time for pair, each in saved.astray.items()}
+        saved.astray = {pair: it for pair, it in saved.astray.items() if ages_s[pair] < READING_S}
+        for pair, reading in saved.astray.items():
+            self._readings.setdefault(pair, (time.monotonic() - ages_s[pair], reading))
         await chain.begin(await asyncio.to_thread(encoded, saved))
         self.saved, self._entries = saved, 0
 
@@ -119,8 +125,8 @@ class EventWriter:
     async def _append(self, record: LogEntry) -> None:
         if not self._chain.link or self._entries >= LINK_ENTRIES:
             await self._take_over()
-        if record.events:
-            record.events = self.saved.news(record.events)
+        if record.delivered is None:
+            record = self.saved.entry_for(record.events, record.readings)
         if record != LogEntry():
             await self._chain.append(encoded(record))
             self._entries += len(record.events) or 1

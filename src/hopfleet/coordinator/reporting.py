@@ -7,7 +7,7 @@ from contextlib import suppress
 
 from hopfleet.coordinator.calls import HISTORY, MAX_EVENTS_BYTES, OPEN, REPORT, Observed, Office
 from hopfleet.coordinator.config import Config
-from hopfleet.coordinator.state import LEADER
+from hopfleet.coordinator.state import LEADER, Seat
 from hopfleet.coordinator.view import View
 from hopfleet.core.events import Event, Monitoring, Reading
 from hopfleet.events.log import MAX_PAGE, Page, Query
@@ -16,6 +16,7 @@ from hopfleet.net.wire import Reply, Request
 
 CALL_S = 3.0
 RETRY_S = 0.2
+READING_S = 300.0  # after which a pair's last trace says nothing about the present
 
 
 READ = Method("events.read", Query, Page, max_bytes=MAX_EVENTS_BYTES)
@@ -36,6 +37,8 @@ class FleetSink:
     def __init__(self, config: Config, replica: str, office: Office | None = None) -> None:
         self._view, self._office = View(config, replica), office
         self._reported_at = time.monotonic()
+        self._readings: dict[str, Reading] = {}  # the last of each pair, which a new leader lacks
+        self._leader: Seat | None = None
 
     @property
     def silent_s(self) -> float:
@@ -48,6 +51,10 @@ class FleetSink:
             return await self._insist(OPEN, None)
 
     async def report(self, events: Sequence[Event], readings: Sequence[Reading] = ()) -> None:
+        self._readings |= {each.pair: each for each in readings}
+        if (leader := self._view.seats.get(LEADER)) != self._leader:
+            since, self._leader = time.time() - READING_S, leader
+            readings = [*(it for it in self._readings.values() if it.time > since), *readings]
         for start in range(0, len(events) or 1, MAX_PAGE):
             some = list(events[start : start + MAX_PAGE])
             await self._insist(

@@ -68,21 +68,27 @@ class Event(msgspec.Struct, frozen=True, kw_only=True):
     rtt_before_ms: float | None = None
     rtt_after_ms: float | None = None
     flapping: bool = False  # its further changes are held back until it has settled
+    may_be_idle: bool = False  # a link that has lost its flows to a better route would look so too
 
     @property
     def is_outage(self) -> bool:
         return self.kind in (Kind.LINK_DOWN, Kind.UNREACHABLE)
 
+    @property
+    def is_shared(self) -> bool:
+        """It stands for all the origins that are cut off at one place."""
+        return self.subject.startswith(("reach past ", "reach from "))
+
     def follows(self, last: "Event | None") -> bool:
         """Whether it changes a subject that has this last event. A state that holds for other
-        probes than before is a change too."""
+        probes than before is a change too, unless its event is shared."""
         if last is None:
             return bool(self.state)
         has_spread = self.kind in (Kind.UNREACHABLE, Kind.REROUTED) and (
             self.witnesses != last.witnesses or self.example != last.example
         )
-        is_change = self.state != last.state or (bool(self.state) and has_spread)
-        return is_change and self.confirmed >= last.confirmed
+        has_spread &= bool(self.state) and not self.is_shared
+        return (self.state != last.state or has_spread) and self.confirmed >= last.confirmed
 
 
 class Reading(msgspec.Struct, frozen=True):
@@ -95,6 +101,14 @@ class Reading(msgspec.Struct, frozen=True):
     as_mapped: bool  # by the routers that the map has
     hops: Hops
     rtt_ms: float | None  # to the farthest responder
+
+    @property
+    def pair(self) -> str:
+        return f"{self.vantage} {self.prefix}"
+
+    @property
+    def is_astray(self) -> bool:
+        return not (self.reached and self.as_mapped)
 
 
 class Sink(Protocol):

@@ -9,10 +9,11 @@ from operator import attrgetter
 import msgspec
 from msgspec.structs import replace
 
-from hopfleet.core.events import Event, Kind
+from hopfleet.core.events import Event, Kind, Reading, Witness
 
 MAX_KEPT = 10_000  # the latest; also the longest queue for the webhook
 MAX_OPEN = 10_000
+MAX_JOINED = 50_000  # witnesses
 MAX_PAGE = 1000
 FOR_GOOD_S = 7 * 86400.0  # after which a link or an origin that is still gone counts as retired
 
@@ -20,6 +21,8 @@ FOR_GOOD_S = 7 * 86400.0  # after which a link or an origin that is still gone c
 class LogEntry(msgspec.Struct, omit_defaults=True):
     events: list[Event] = []
     delivered: int | None = None
+    joined: dict[str, list[Witness]] = {}
+    readings: list[Reading] = []
 
 
 class Page(msgspec.Struct):
@@ -40,9 +43,12 @@ class EventLog(msgspec.Struct):
     events: list[Event] = []
     open: dict[str, Event] = {}  # by subject, oldest first
     totals: dict[Kind, int] = {}
-    delivered: int | None = None  # the last id that the webhook has taken, once there is one
+    delivered: int | None = None  # the last id that the webhook has taken, while there is one
     dropped: int = 0  # events that left its queue untaken
     generation: frozenset[int] = frozenset()  # of the fleet, as of the last restore that it knows
+    # By subject: those of the further origins that an open, shared event stands for.
+    joined: dict[str, list[Witness]] = {}
+    astray: dict[str, Reading] = {}  # the last of each watched pair that is not as it should be
 
     @classmethod
     def replayed(cls, saved: Sequence[bytes]) -> "EventLog":
@@ -67,10 +73,31 @@ class EventLog(msgspec.Struct):
                 news.append(replace(event, id=self.latest + len(news) + 1))
         return news
 
+    def entry_for(self, reported: Sequence[Event], readings: Iterable[Reading] = ()) -> LogEntry:
+        """The news, the witnesses of those that join a shared event, and the readings that an
+        alert may rest on."""
+        entry = LogEntry(self.news(reported))
+        entry.readings = [it for it in readings if it.is_astray or it.pair in self.astray]
+        lasts = self.open | {each.subject: each for each in entry.events}
+        for it in reported:
+            last = lasts.get(it.subject, it)
+            is_further = it.confirmed >= last.confirmed and it.witnesses != last.witnesses
+            if it.is_shared and last.state and is_further:
+                entry.joined.setdefault(it.subject, []).extend(it.witnesses)
+        return entry
+
     def history(self, since: float) -> list[Event]:
-        """In order, all that is kept of the subjects that are open or have changed since."""
-        subjects = {*self.open, *(each.subject for each in self.events if each.confirmed >= since)}
+        """In order, all that is kept of the subjects that are open or have changed since. A link
+        counts for longer, since several maps may lack one that has returned."""
+        subjects = {*self.open}.union(
+            each.subject
+            for each in self.events
+            if each.confirmed >= since - FOR_GOOD_S * (each.kind is Kind.LINK_UP)
+        )
         kept = {each.id: each for each in (*self.open.values(), *self.events)}
+        for subject, witnesses in self.joined.items():
+            event = self.open[subject]
+            kept[event.id] = replace(event, witnesses=(*event.witnesses, *witnesses))
         return [each for _, each in sorted(kept.items()) if each.subject in subjects]
 
     def standing(self, mapped_at: float) -> list[Event]:
@@ -87,10 +114,18 @@ class EventLog(msgspec.Struct):
             self.events.append(event)
             self.totals[event.kind] = self.totals.get(event.kind, 0) + 1
             self.open.pop(event.subject, None)
+            self.joined.pop(event.subject, None)
             if event.state:
                 self.open[event.subject] = event
+        for subject, witnesses in record.joined.items():
+            if sum(map(len, self.joined.values())) < MAX_JOINED:
+                self.joined.setdefault(subject, []).extend(witnesses)
         while len(self.open) > MAX_OPEN:
-            del self.open[next(iter(self.open))]
+            self.joined.pop(self.open.pop(next(iter(self.open))).subject, None)
+        for reading in record.readings:
+            self.astray.pop(reading.pair, None)
+            if reading.is_astray:
+                self.astray[reading.pair] = reading
         if record.delivered is not None:
             self.delivered = record.delivered
         self.dropped += max(self.backlog - MAX_KEPT, 0)

@@ -17,6 +17,7 @@ def headline(event: Event) -> str:
     match event.kind:
         case Kind.LINK_DOWN:
             text = f"link {link} is down"
+            text += ", or has lost its flows to a better route" * event.may_be_idle
         case Kind.LINK_UP:
             text = f"link {link} is up again"
         case Kind.REROUTED:

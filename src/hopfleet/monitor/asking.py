@@ -11,8 +11,8 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Ending
 from hopfleet.core.probes import Method, Outcome, Result
 from hopfleet.maps.arrays import NONE
-from hopfleet.monitor.baseline import NO_ROUTE_CODES, End, FlowHop, flow_hops_in
-from hopfleet.monitor.courses import Course
+from hopfleet.monitor.baseline import NO_ROUTE_CODES, End, FlowHop, Hops, flow_hops_in
+from hopfleet.monitor.courses import Approach, Course
 from hopfleet.monitor.wires import Wires
 from hopfleet.planner.probing import Flow, Prober, Unsent
 from hopfleet.topology import ends
@@ -251,25 +251,21 @@ class Asker:
             it and it.responder and it.responder not in course.hops.values() for it in results
         )
 
-    async def way_into(self, flow_hop: FlowHop, address: Address) -> tuple[Address | None, bool]:
-        """The router that lies just before an address for probes to that address itself, from the
-        vantage of a flow that met it. And whether the address has answered."""
-        flow = Flow(
-            self._baseline.sender.item(flow_hop.vantage),
-            Method.ICMP,
-            address,
-            flow_hop.key & 0xFFFF,
-        )
-        flow.purpose, last = None, None
+    async def approach(self, flow_hop: FlowHop, address: Address) -> Approach:
+        """Trace a router's own address from the vantage of a flow, around that flow's hop."""
+        sender, hops = self._baseline.sender.item(flow_hop.vantage), Hops()
+        flow = Flow(sender, Method.ICMP, address, flow_hop.key & 0xFFFF, purpose=None)
         for hop in range(max(flow_hop.hop - 2, 1), flow_hop.hop + 2):
-            result = await self._prober.probe(flow, hop, (), ("follow_up", "direct"))
-            if result and result.outcome is Outcome.TIME_EXCEEDED:
-                last = result.responder
+            footprint = [(each, 1.0) for each in [self.answers.get(flow_hop.at(hop))] if each]
+            result = await self._prober.probe(flow, hop, footprint, ("follow_up", "direct"))
+            if result and result.responder and result.outcome is Outcome.TIME_EXCEEDED:
+                hops[hop] = result.responder
+            elif result and result.outcome is Outcome.REACHED:
+                return Approach(hops, hop, is_answered=True)
             elif result is None or result.responder:
-                return (
-                    (last, True) if result and result.outcome is Outcome.REACHED else (None, False)
-                )
-        return last, False  # its router may ignore them
+                return Approach(hops)
+        top = max(hops, default=0)
+        return Approach(hops, top + 1 if top <= flow_hop.hop else 0)  # its router may ignore them
 
 
 def _end_of(trace: Trace) -> End:

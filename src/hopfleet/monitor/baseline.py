@@ -177,10 +177,10 @@ class Baseline:
         rows = replies_of(replies, *_pairs([flow_hop]))[1]
         return int(replies.hop(rows[replies.outcome(rows) == Outcome.TIME_EXCEEDED]).max(initial=0))
 
-    def least_ms(self, flow_hop: FlowHop) -> float:
-        """Its quickest round trip in the round."""
+    def times_ms(self, flow_hop: FlowHop) -> list[float]:
+        """Its round trips in the round."""
         replies, rows = self.index.replies, self._replies_of(flow_hop)
-        return float(replies.rtt_ms[rows[replies.hop(rows) == flow_hop.hop]].min())
+        return [*replies.rtt_ms[rows[replies.hop(rows) == flow_hop.hop]].tolist()]
 
     def _replies_of(self, flow_hop: FlowHop) -> Array:
         replies = self.index.replies

@@ -36,14 +36,19 @@ class Blame:
         failures = self._failures
         if failures.absorb(loss):
             return True
-        rivals = [loss]
-        if not loss.is_the_end:
-            others = await self._sweep(locating.on_most(loss.ways), loss.first_seen)
-            rivals += [it for it in others if it is not loss and loss.last_normal <= it.settled_at]
+        met, swept = [loss, *await self._rivals_of(loss)], {loss}
+        rivals = [*met]
         while loss in rivals and not failures.absorb(loss):
-            if len(contenders := locating.contenders(rivals)) > 1:
-                await self._prober.tasks.gather(map(self._try_directly, contenders))
+            contenders = locating.contenders(rivals)
+            if untried := [it for it in contenders if len(rivals) > 1 and not it.approaches]:
+                await self._prober.tasks.gather(map(self._try_directly, untried))
+                continue
             cause = locating.likeliest(contenders)
+            if cause not in swept:  # it may have been lost later, with wires that worked until then
+                swept.add(cause)
+                rivals += (more := [it for it in await self._rivals_of(cause) if it not in met])
+                met += more
+                continue
             cause.ends_a_bypass |= any(it.is_passable and it.is_bypassed for it in contenders)
             cause.verdict = cause.verdict or self._prober.tasks.spawn(self._judge(cause))
             # Two links of one path may fail together.
@@ -52,17 +57,16 @@ class Blame:
             rivals.remove(cause)
         return loss in rivals
 
-    async def _try_directly(self, loss: Loss) -> None:
-        baseline = loss.wires.baseline
+    async def _rivals_of(self, loss: Loss) -> list[Loss]:
+        wires = [] if loss.is_the_end else locating.on_most(loss.ways)
+        others = await self._sweep(wires, loss.first_seen)
+        return [each for each in others if each is not loss and each.may_have_idled(loss)]
 
+    async def _try_directly(self, loss: Loss) -> None:
         async def ask() -> None:
-            far = baseline.address(loss.far)
-            asks = (self._asker.way_into(each.flow_hop, far) for each in loss.courses)
-            near, ways = baseline.router.item(loss.near), await self._prober.tasks.gather(asks)
-            answers = [
-                is_answered for last, is_answered in ways if near in baseline.routers([last])
-            ]
-            loss.is_passable, loss.answers_across = bool(answers), any(answers)
+            far = loss.wires.baseline.address(loss.far)
+            asks = (self._asker.approach(each.flow_hop, far) for each in loss.courses)
+            loss.approaches = await self._prober.tasks.gather(asks)
 
         loss.trial = loss.trial or self._prober.tasks.spawn(ask())
         await loss.trial
@@ -72,6 +76,8 @@ class Blame:
             return True
         if not loss.is_the_end and await self._has_working_twin(loss):
             return True
+        if loss.may_be_idle:
+            await self._try_directly(loss)
         crossing = await self._crossings.search(loss.wire, loss.pairs, loss.paths)
         if crossing or not await self._is_still_lost(loss):
             self._acquit(loss, crossing)

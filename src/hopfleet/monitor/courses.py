@@ -1,6 +1,6 @@
 """Where one flow goes now, read beside what the map has of it."""
 
-from dataclasses import dataclass
+import dataclasses
 from functools import cached_property
 from typing import NamedTuple
 
@@ -24,7 +24,15 @@ class Times(NamedTuple):
     first_seen: float
 
 
-@dataclass(frozen=True, eq=False)
+class Approach(NamedTuple):
+    """The last hops of a trace toward a router's own address."""
+
+    hops: Hops
+    end: int = 0  # where it was answered or fell silent; 0 if it went on, or was refused
+    is_answered: bool = False
+
+
+@dataclasses.dataclass(frozen=True, eq=False)
 class Course:
     wires: Wires
     flow_hop: FlowHop
@@ -146,6 +154,12 @@ class Course:
             if wires.may_start(wire, self.hops.get(hop - before))
         ]
 
+    def at_far_end(self, wire: int) -> "Course":
+        """With the hop at which that would answer now, since a change may have shifted it."""
+        near, span = self.wires.near.item(wire), 1 + self.wires.gap.item(wire)
+        hop = min(self.passes(near), default=self.flow_hop.hop - span) + span
+        return dataclasses.replace(self, flow_hop=self.flow_hop.at(hop))
+
     @cached_property
     def new_links(self) -> list[tuple[Address, Address]]:
         """Its steps to an address that does not follow the router before it in the map."""
@@ -190,7 +204,7 @@ class Course:
         is_same = shown and replace(shown, before=example.before, after=example.after) == example
         example = replace(example, before=shown.after if shown and is_same else ())
         event = replace(event, kind=kind, state="", example=example, witnesses=())
-        return replace(event, confirmed=now, **times._asdict())
+        return replace(event, confirmed=now, may_be_idle=False, **times._asdict())
 
 
 def written(hops: Hops) -> events.Hops:

@@ -78,9 +78,13 @@ class Failure:
     def crossings(self, course: Course) -> list[int]:
         """The hops at which it crosses the link, in either direction."""
         new = {*course.strange.values(), *(far for _, far in course.new_links)}
-        fars = {it for it in new if it == self._far or self._wires.are_mates(it, self._far)}
+        hops = (
+            hop
+            for hop, it in course.hops.items()
+            if it in new and (it == self._far or self._is_way_back(course.hops.get(hop - 1), it))
+        )
         mapped = (each.hop for wire in self.wires for each in course.crossings(wire))
-        return [*mapped, *(hop for hop, address in course.hops.items() if address in fars)]
+        return [*mapped, *hops]
 
     def is_own(self, loss: Loss) -> bool:
         if self._named:
@@ -90,7 +94,7 @@ class Failure:
         is_at_once = loss.last_normal <= self.settled_at and not loss.working_siblings
         return (
             loss.wire in self.wires
-            or self._wires.are_mates(self._far, far)
+            or self._is_way_back(baseline.address(loss.near), far)
             or (is_between and (self._far == far or is_at_once))
         )
 
@@ -117,6 +121,11 @@ class Failure:
         if loss.working_siblings - {self._baseline.id(self._far)}:
             return False
         return any(_lies_beside(loss, it, hop) for it in loss.courses for hop in self.crossings(it))
+
+    def _is_way_back(self, near: Address | None, far: Address) -> bool:
+        """After the same router it is another member of a LAN, of which the map may lack most."""
+        ours, theirs = (self._baseline.routers([each]) for each in (self._near, near))
+        return self._wires.are_mates(self._far, far) and ours.isdisjoint(theirs)
 
     def _is_sibling(self, loss: Loss) -> bool:
         return self._ends_of(loss.wire) in self.ends and bool(loss.working_siblings)

@@ -1,6 +1,7 @@
 """Links that are or have been down: their events, what they explain, and the damping of flaps."""
 
 from collections.abc import Callable, Sequence
+from functools import partial
 from itertools import groupby
 from operator import attrgetter
 
@@ -138,7 +139,7 @@ class Failures:
         touched = self._impact.across(ends, loss.flow_hops)
         subject, times = f"link {text(near)} {text(far)}", Times(loss.last_normal, loss.first_seen)
         event = course.event(Kind.LINK_DOWN, subject, "down", times, self._prober.now, touched)
-        event = replace(event, near=text(near), far=text(far))
+        event = replace(event, near=text(near), far=text(far), may_be_idle=loss.may_be_idle)
         returned = (each for each in self._known.values() if not each.is_down)
         last = next((it for it in returned if own & it.wires or it.event.subject == subject), None)
         failure = Failure(wires, event, own, loss.settled_at)
@@ -184,11 +185,13 @@ class Failures:
             self._emit(course.sequel(event, Kind.LINK_UP, times, prober.now))
             self._ended(failure)
         if not failure.has_sentinel:
-            course, times = await vigil.await_relapse(lambda it: self._shows_relapse(failure, it))
+            # A map that lacks a link which was up throughout may have found it idle.
+            was_crossed = failure.returned_at > self._wires.baseline.started
+            shows_it = partial(self._shows_relapse, failure)
+            course, times = await vigil.await_relapse(shows_it, was_crossed)
             if self._known.get(event.subject) is failure:
-                event = replace(
-                    course.sequel(event, Kind.LINK_DOWN, times, prober.now), state="down"
-                )
+                event = course.sequel(event, Kind.LINK_DOWN, times, prober.now)
+                event = replace(event, state="down", may_be_idle=True)
                 again = Failure(self._wires, event, failure.wires, times.first_seen + CONVERGENCE_S)
                 again.has_sentinel = False
                 self._fail(again, failure, vigil.flows)

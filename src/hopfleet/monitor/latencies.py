@@ -2,16 +2,15 @@
 
 import math
 from collections.abc import Callable, Sequence
-from statistics import median
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from hopfleet.core.addresses import parse, text
 from hopfleet.core.events import Event, Kind
-from hopfleet.core.probes import Outcome
+from hopfleet.core.probes import TIMINGS, Outcome, spread_ms
 from hopfleet.monitor.asking import Asker
-from hopfleet.monitor.baseline import LOOP_HOPS, Hops
+from hopfleet.monitor.baseline import LOOP_HOPS, FlowHop, Hops
 from hopfleet.monitor.courses import Course, Times
 from hopfleet.monitor.impact import Touched
 from hopfleet.monitor.locating import CONVERGENCE_S
@@ -21,16 +20,15 @@ from hopfleet.topology.trace import is_from_host
 # A round trip has changed if the least of some repeats is off by both of these, and by so many
 # times their spread on top, twice.
 LEAST_MS, LEAST_PART, SPREADS = 20.0, 0.2, 3
-TIMINGS = 8
 
 
 class Timing(NamedTuple):
     least_ms: float
-    spread_ms: float | None = None  # up to the median; None for one reply, which may have been late
+    spread_ms: float | None = None  # up to the median; None for few replies, which may all be late
 
     @classmethod
     def of(cls, times: Sequence[float]) -> "Timing":
-        return cls(min(times), median(times) - min(times))
+        return cls(min(times), spread_ms(times))
 
     def differs(self, now: "Timing") -> bool:
         """Replies can only be late, so a rise is not put in doubt by the earlier spread."""
@@ -45,14 +43,20 @@ UNKNOWN = Timing(math.inf)
 
 
 class Latency:
-    """To the target if that answers, since a router may be slow only to answer."""
+    """To the target if that answers, since a router may be slow only to answer. But what was
+    timed at the last router, as an earlier release did with all, ends there too."""
 
     def __init__(
-        self, prober: Prober, asker: Asker, emit: Callable[[Event], None], mapped: Course
+        self,
+        prober: Prober,
+        asker: Asker,
+        emit: Callable[[Event], None],
+        mapped: Course,
+        usual: Timing,
     ) -> None:
         self._prober, self._asker, self._emit = prober, asker, emit
         self._flow_hop, self._way, self._answers = mapped.flow_hop, mapped.hops, mapped.arrives
-        self._usual = Timing(mapped.rtt_ms) if mapped.rtt_ms else UNKNOWN
+        self._usual = usual
         self._first: Timing | None = None  # from before the events that are open
         self._told_ms: float | None = None  # by the last of those
         self._usual_at, self._is_timed = 0.0, False
@@ -63,6 +67,7 @@ class Latency:
             self._first, self._told_ms = before if event.state else None, event.rtt_after_ms
         if (event.state or event.confirmed > mapped_at) and event.example:
             self._usual = Timing(event.rtt_after_ms or 0.0, 0.0)
+            self._answers = any(each.address == each.target for each in event.witnesses)
             self._way = {hop: parse(it) for hop, it in enumerate(event.example.after, 1) if it}
 
     def take(self, way: Hops, answers: bool, rtt_ms: float) -> None:
@@ -70,9 +75,10 @@ class Latency:
         if self._is_timed:
             return
         is_moved = any(self._way.get(hop, each) != each for hop, each in way.items())
-        if is_moved or answers != self._answers:
-            self._way, self._answers, self._usual = way, answers, UNKNOWN
-        if self._usual is UNKNOWN or self._usual.differs(Timing(rtt_ms)):
+        times_target = answers and (self._answers or not self._first)
+        if is_moved or times_target != self._answers:
+            self._way, self._answers, self._usual = way, times_target, UNKNOWN
+        if self._usual is UNKNOWN or times_target != answers or self._usual.differs(Timing(rtt_ms)):
             self._prober.tasks.spawn(self.time())
         else:
             self._usual_at = self._prober.now
@@ -110,23 +116,29 @@ class Latency:
         event = courses[0].event(
             Kind.LATENCY, subject, state, when, self._prober.now, Touched(1, 1, 1)
         )
+        far, baseline = self._way[max(self._way)], courses[0].wires.baseline
+        timed = parse(shown.target) if self._answers else far
         self._emit(
             replace(
                 event,
-                far=text(self._way[max(self._way)]),
-                asn=courses[0].wires.baseline.asn(self._flow_hop.prefix),
+                far=text(far),
+                asn=baseline.asn(self._flow_hop.prefix),
                 prefix=shown.prefix,
                 vantage=shown.vantage,
                 rtt_before_ms=self._told_ms if usual is UNKNOWN else usual.least_ms,
                 rtt_after_ms=now.least_ms,
+                witnesses=(baseline.witness(self._timed, timed),),
             )
         )
         self._told_ms = now.least_ms
 
+    @property
+    def _timed(self) -> FlowHop:
+        return self._flow_hop.at(max(self._way) + LOOP_HOPS * self._answers)
+
     async def _times(self) -> list[float]:
         """A second apart, so that one queue does not delay them all. None unless most came."""
-        last, times = self._way[top := max(self._way)], []
-        flow_hop = self._flow_hop.at(top + LOOP_HOPS * self._answers)
+        last, flow_hop, times = self._way[max(self._way)], self._timed, []
         for _ in range(TIMINGS):
             pause = self._prober.sleep(1.0)
             if (result := await self._asker.result(flow_hop, last)) and result.responder:

@@ -153,6 +153,14 @@ class Links:
         found = await crossings.among(wire, tried := others[:FIRST_WITNESSES])
         found = found or await crossings.among(wire, (tried := others)[FIRST_WITNESSES:])
         courses = [] if found else await asker.traces(self._best_known(wire, standing)[:TRACED])
+        # One origin's outage says nothing of a wire that other flows would get to.
+        near, origin = wires.near.item(wire), wires.baseline.origin.item
+        origins = {origin(each.flow_hop.prefix) for each in courses}
+        if not (telling := _getting_to(near, courses)) and len(origins) == 1:
+            further = _getting_to(near, await self._of_other_origins(wire, origins))
+            telling = [each.at_far_end(wire) for each in further]
+            standing = [each.flow_hop for each in telling] or standing
+        courses = telling or courses
         found = found or [flow_hop for each in courses for flow_hop in each.crossings(wire)]
         # The map no longer tells who crosses a wire that flows have left before.
         pairs = standing + (
@@ -166,15 +174,11 @@ class Links:
                 self._lapsed[wire] = lapsed.intersection(wires.flow_hops(wire))
                 self._suspect(own, far)
             return None
-        # One origin's outage says nothing of a wire that other flows would get to.
-        near = wires.near.item(wire)
-        courses = [it for it in courses if it.meets(near) or not it.falls_short] or courses
         heard = await asker.without_outages(courses)
         if not heard or all(locating.is_merely_mute(each, wire) for each in heard):
             return None
         deaf = {each.flow_hop.vantage for each in courses if each not in heard}
         flow_hops = [each for each in standing if each.vantage not in deaf] or [heard[0].flow_hop]
-        origin = wires.baseline.origin.item
         pairs = [each for each in pairs if origin(each.prefix) not in self._strayed] or flow_hops[
             :1
         ]
@@ -278,3 +282,8 @@ class Links:
         )
         firsts = {each.vantage: each for each in reversed(flow_hops)}
         return sorted(flow_hops, key=lambda each: firsts[each.vantage] != each)
+
+
+def _getting_to(address: int, courses: list[Course]) -> list[Course]:
+    """Those that are not lost before its router."""
+    return [each for each in courses if each.meets(address) or not each.falls_short]

@@ -11,7 +11,7 @@ from itertools import chain
 from hopfleet.core.tasks import Task
 from hopfleet.maps.arrays import NONE
 from hopfleet.monitor.baseline import FlowHop
-from hopfleet.monitor.courses import Course
+from hopfleet.monitor.courses import Approach, Course
 from hopfleet.monitor.wires import Wires
 
 # The same change can reach flows this much apart: as routers update, and while routing converges.
@@ -31,18 +31,25 @@ class Loss:
     courses: list[Course]  # of a few of those
     pairs: list[FlowHop]  # those, and others that the map takes to have crossed it
     origins: set[int]  # toward which it was still in use
-    is_passable: bool = False  # probes to its far address still come by its near router
-    answers_across: bool = False  # and are answered
+    approaches: Sequence[Approach] = ()  # to its far address
+    trial: Task[None] | None = None  # that traces those
     ends_a_bypass: bool = False  # a wire that works, and fell idle with it, `is_bypassed`
-    trial: Task[None] | None = None  # that finds that out
     verdict: Task[bool] | None = None  # whether it is borne out; a failure is announced then
     explained: Task[bool] | None = None  # by any failure
 
     def __post_init__(self) -> None:
         wires, wire = self.wires, self.wire
         self.near, self.far, self.gap = (int(c[wire]) for c in (wires.near, wires.far, wires.gap))
-        self.paths = list(map(wires.baseline.listed, self.flow_hops))
+        self.paths = list(map(self._path_of, self.flow_hops))
         self.ways = [wires.on(path) | {wire} for path in self.paths]
+
+    def _path_of(self, flow_hop: FlowHop) -> dict[int, int]:
+        """If the routes changed during the round, the map may list only the other way."""
+        baseline = self.wires.baseline
+        heard = {baseline.id(it): hop for hop, it in baseline.measured(flow_hop).items()}
+        ends = {self.near: flow_hop.hop - 1 - self.gap, self.far: flow_hop.hop}
+        listed = baseline.listed(flow_hop)
+        return listed if self.wire in self.wires.on(listed) else ends | heard | listed
 
     @property
     def sightings(self) -> list[FlowHop]:
@@ -102,17 +109,51 @@ class Loss:
         met = {each.ids[hop] for each in self.courses for hop in each.meets(self.far)}
         return met.intersection(self.wires.after(self.near)) - {self.far}
 
+    @property
+    def is_passable(self) -> bool:
+        """Probes to its far address still come straight from its near router."""
+        return any(self._is_near(it, it.end - 1 - self.gap) for it in self.approaches)
+
+    @property
+    def answers_across(self) -> bool:
+        """They are answered too, and no known parallel link has carried them."""
+        answered = (it for it in self.approaches if it.is_answered and not self.working_siblings)
+        return any(self._is_near(it, it.end - 1 - self.gap) for it in answered)
+
+    @property
+    def may_be_idle(self) -> bool:
+        """Whether a better route would give the same packets. That drops none, empties no bundle
+        in part, and leaves the near router its direct route to the link's own addresses."""
+        router = self.wires.baseline.index.addresses.router  # a bundle may be a diamond otherwise
+        if self.is_cut or any(router[each] == router[self.far] for each in self.working_siblings):
+            return False
+        is_on_link = not (self.sightings or self.wires.ends_in_egress(self.wire))
+        return not is_on_link or not any(
+            self._is_near(it, hop - 1 - self.gap) for it in self.approaches for hop in it.hops
+        )
+
+    def _is_near(self, approach: Approach, hop: int) -> bool:
+        baseline = self.wires.baseline
+        return baseline.router[self.near] in baseline.routers([approach.hops.get(hop)])
+
     def only_lacks_near(self, others: Sequence["Loss"]) -> bool:
-        """Its far end still answers, and its near address has gone with another wire."""
+        """Its far end still answers, and its near address has gone with another wire, which
+        may have failed."""
         router = self.wires.baseline.router
         return bool(self.sightings) and any(
-            router[each.far] == router[self.near] for each in others
+            router[it.far] == router[self.near] and not it.answers_across for it in others
         )
 
     @property
     def settled_at(self) -> float:
         """A wire that was in use after this has been lost to something else."""
         return self.first_seen + (CONVERGENCE_S if self.is_cut else SPREAD_S)
+
+    def may_have_idled(self, other: "Loss") -> bool:
+        """A wire toward one origin takes no flows toward others with it."""
+        origins = {self.wires.baseline.origin.item(it.flow_hop.prefix) for it in other.courses}
+        is_wide_enough = len(self.origins) > 1 or origins <= self.origins
+        return is_wide_enough and other.last_normal <= self.settled_at
 
     def is_of_one_link(self, other: "Loss") -> bool:
         """With the other in either direction, or between the same two routers."""
@@ -140,7 +181,7 @@ def is_merely_mute(course: Course, wire: int) -> bool:
         if at != course.listed.get(wires.far.item(wire)) and at not in course.hops and is_same:
             return True
     is_alike = not course.differing and {hop - 1, hop + 1}.isdisjoint(course.strange)
-    return is_alike and (hop not in course.hops or hop in course.before) and not course.falls_short
+    return is_alike and hop not in course.hops and not course.falls_short
 
 
 def on_most(ways: Sequence[set[int]]) -> list[int]:

@@ -86,7 +86,8 @@ class Monitor:
         for event in history:
             stories[event.subject] = [*stories.pop(event.subject, ()), event]
         self._told_at = {subject: story[-1].confirmed for subject, story in stories.items()}
-        prober.tasks.spawn(self._run([partial(resume[it[-1].kind], it) for it in stories.values()]))
+        in_turn = sorted(stories.values(), key=lambda story: story[-1].is_shared)
+        prober.tasks.spawn(self._run([partial(resume[it[-1].kind], it) for it in in_turn]))
 
     @property
     def is_watching(self) -> bool:

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from hopfleet.core.addresses import text
-from hopfleet.core.events import Event, Kind
+from hopfleet.core.events import Event, Kind, Witness
 from hopfleet.monitor.asking import PATIENT_S, Asker
 from hopfleet.monitor.baseline import FlowHop
 from hopfleet.monitor.courses import Course, Times
@@ -49,12 +49,17 @@ class Outages:
         self._counts: Counter[bool] = Counter()
 
     def resume(self, story: Sequence[Event]) -> None:
-        """One that has ended is followed too, since the map may show it."""
+        """One that has ended is followed too, since the map may show it. Shared ones come last."""
         baseline, event = self._baseline, story[-1]
         opened = next((each for each in reversed(story) if each.state), event)
-        if found := baseline.flow_hops_for(opened.witnesses):
-            witnesses = {at.at(baseline.own_flow(*at[:2]).hop): it for at, it in found.items()}
-            outage = self._outage_of(next(iter(witnesses)))
+        by_origin = defaultdict[int, dict[FlowHop, Witness]](dict)
+        for at, it in baseline.flow_hops_for(opened.witnesses).items():
+            by_origin[baseline.origin.item(at.prefix)][at.at(baseline.own_flow(*at[:2]).hop)] = it
+        for witnesses in by_origin.values():
+            known = self._of(first := next(iter(witnesses)))
+            if event.is_shared and any(each.reach.lost for each in known):
+                continue  # it has left for an event of its own
+            outage = self._outage_of(first)
             outage.event, outage.reach.witnesses = event, witnesses
             (outage.reach.lost if event.state else outage.reach.whole).extend(witnesses)
             if event.state:
@@ -113,7 +118,7 @@ class Outages:
         while reach.lost or is_mapped:
             await looks.wait()
             lost = [*self._askable(outage).values()]
-            courses = await looks.at(lost, reach.whole)
+            courses = await reach.placed(await looks.at(lost, reach.whole))
             changed = [each for each in courses if reach.is_lost(each) != (each.flow_hop in lost)]
             for first in changed[:1]:
                 await self._prober.sleep(STEADY_S if first.flow_hop in lost else CONVERGENCE_S)
@@ -173,15 +178,14 @@ class Outages:
 
     def _tell(self, outage: _Outage, survey: Survey, times: Times) -> None:
         event, last = self._event(outage.reach, survey, times), outage.event
-        if last and last.state and not _is_shared(last):
+        if last and last.state and not last.is_shared:
             event = replace(event, subject=last.subject)
         else:
             event = self._shared(event, survey) or event
             if last and last.state and last.subject != event.subject:
                 self._leave(outage, (survey.whole or survey.lost)[0], times)
         outage.event, members = event, self._members[event.subject]
-        if not (members and _is_shared(event)):
-            self._emit(event)
+        self._emit(event)  # of a further member, the log keeps only the witnesses
         if outage not in members:
             members.append(outage)
 
@@ -194,7 +198,8 @@ class Outages:
         link = event.subject.removeprefix("reach past ")
         if not members or (event.far and not self._failures.is_down(link)):
             for other in self._members.pop(event.subject):
-                other.event, other.reach.lost = outage.event, []
+                other.event, other.reach.whole = outage.event, other.reach.lost
+                other.reach.lost = []
             self._emit(outage.event)
 
     def _event(self, reach: Reach, survey: Survey, times: Times) -> Event:
@@ -226,7 +231,3 @@ class Outages:
         if place and event.state == SOME and (alike >= MANY or subject in self._members):
             return replace(event, subject=subject, asn=None, prefix=None)
         return None
-
-
-def _is_shared(event: Event) -> bool:
-    return event.subject.startswith(("reach past ", "reach from "))

@@ -15,7 +15,7 @@ from hopfleet.maps.arrays import NONE, find
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import FLOW_HOP, LOOP_HOPS, End, FlowHop
 from hopfleet.monitor.courses import Course, written
-from hopfleet.monitor.latencies import Latency, subject_of
+from hopfleet.monitor.latencies import UNKNOWN, Latency, Timing, subject_of
 from hopfleet.monitor.sentinels import Gate, Sentinels
 from hopfleet.monitor.wires import Wires
 
@@ -31,6 +31,7 @@ class Pair:
     names: tuple[str, str]
     mapped: Course  # as the round traced it
     is_cut: bool  # it stopped in mid-path then
+    timing: Timing
 
     @property
     def asked(self) -> list[tuple[FlowHop, Address, int]]:
@@ -55,19 +56,30 @@ def mapped_pairs(wires: Wires) -> list[Pair]:
         if (end := baseline.measured_end(vantage, prefix)) is None:
             end = End.DARK if theirs is End.REACHED else theirs
         row = find(ends.key, ix.pair_key(np.array([prefix]), np.array([vantage])))[0]
-        if end is End.REACHED:
-            times = baseline.index.target_times.ms
-            rtt_ms = float(times[row]) if NONE < row < len(times) else None
-        else:
-            rtt_ms = baseline.least_ms(flow_hop)
-        ending = end, end is End.NO_ROUTE, rtt_ms, baseline.finished
+        is_reached = end is End.REACHED
+        timing = (
+            _to_target(baseline.index, row)
+            if is_reached
+            else Timing.of(baseline.times_ms(flow_hop))
+        )
+        ending = end, end is End.NO_ROUTE, None, baseline.finished
         mapped = Course(wires, flow_hop, hops, baseline.listed(flow_hop), hops, *ending)
         is_open = NONE < row < len(ends.basis) and (ends.basis[row], ends.ending[row]) == _OPEN
         last = table.last_hop.item(prefix)
         has_ended = last != NONE and table.vantage[prefix] != vantage and mapped.passes(last)
         names = baseline.map.vantages[vantage].name, baseline.prefix_text(prefix)
-        pairs.append(Pair(names, mapped, bool(is_open and not (has_ended or mapped.arrives))))
+        is_cut = bool(is_open and not (has_ended or mapped.arrives))
+        pairs.append(Pair(names, mapped, is_cut, timing))
     return pairs
+
+
+def _to_target(index: ix.Index, row: int) -> Timing:
+    """An older map lacks one of these tables, or both."""
+    least, spread = (
+        float(it[row]) if NONE < row < len(it) else NONE
+        for it in (index.target_times.ms, index.target_spreads.ms)
+    )
+    return Timing(least, spread if spread >= 0 else None) if least > 0 else UNKNOWN
 
 
 class Pairs:
@@ -88,7 +100,7 @@ class Pairs:
         self._turnstile = Turnstile(tasks := gate.prober.tasks, MOST_TRACES)
         self._straying: set[Pair] = set()  # these are traced, while their sentinels rest
         self._latencies = {
-            subject_of(*pair.names): Latency(gate.prober, asker, emit, pair.mapped)
+            subject_of(*pair.names): Latency(gate.prober, asker, emit, pair.mapped, pair.timing)
             for pair in pairs
         }
         self._pairs = [pair for pair in pairs for _ in pair.asked]  # by row

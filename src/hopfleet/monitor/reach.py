@@ -1,16 +1,17 @@
 """Which flows toward one origin no longer get to their ends, and how much of it that is."""
 
 from collections.abc import Iterable
+from itertools import islice
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from hopfleet.core.addresses import parse
+from hopfleet.core.addresses import Address, parse
 from hopfleet.core.events import Witness
 from hopfleet.maps.arrays import NONE
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import Baseline, End, FlowHop
-from hopfleet.monitor.courses import Course
+from hopfleet.monitor.courses import Approach, Course
 from hopfleet.monitor.impact import Touched, scaled
 from hopfleet.monitor.samples import Samples
 
@@ -38,20 +39,19 @@ class Reach:
         self.lost: list[FlowHop] = []  # those that still are
         self.whole: list[FlowHop] = []  # any that got through when they were last surveyed
         self.was_refused = False  # then a silence may be a refusal that a rate limit has dropped
+        self._are_one: dict[tuple[Address | None, Address], bool] = {}  # a stop, and a last router
 
     def is_lost(self, course: Course) -> bool:
         flow_hop = course.flow_hop
-        alike = [each for each in self.witnesses if each.prefix == flow_hop.prefix]
-        if course.arrives or course.falls_short or not alike:
+        if not (own := self._witnessed(course)):
             return course.is_lost
-        own = max(alike, key=lambda each: each.vantage == flow_hop.vantage)
         witness, baseline = self.witnesses[own], self._baseline
         usual = End[witness.ending.upper()] if witness.ending else course.end
         if usual is End.REACHED or course.end not in (End.DARK, usual):
             return True
         last = parse(witness.address)
-        if last in course.hops.values() or any(map(course.meets, baseline.identities([last]))):
-            return False
+        if (has_ended := self._gets_to(course, last)) is not None:
+            return not has_ended
         if baseline.id(last) == baseline.index.prefixes.last_hop[flow_hop.prefix] != NONE:
             return course.is_lost or self._stays_lost(course)  # the map has its whole way
         is_own = own.vantage == flow_hop.vantage
@@ -68,6 +68,46 @@ class Reach:
             or (stop != NONE and bool(course.wires.after(stop)))
         )
         return is_short and not is_as_far
+
+    async def placed(self, courses: list[Course]) -> list[Course]:
+        """The same, once it is known whether those that fall silent after a new address have got
+        to their last routers. A trace toward such a router ends at that hop, or passes it."""
+        tried = set()
+        for course in courses:
+            if not (own := self._witnessed(course)) or self.witnesses[own].ending == "reached":
+                continue
+            top, last = course.top, parse(self.witnesses[own].address)
+            if top and self._gets_to(course, last) is None and (course.last, last) not in tried:
+                tried.add(pair := (course.last, last))
+                way = await self._asker.approach(course.flow_hop.at(top), last)
+                if way.hops.get(top) == course.last:
+                    self._are_one[pair] = False
+                elif _ends_with(way, course) and await self._is_told_apart(way, course, own):
+                    self._are_one[pair] = True
+        return courses
+
+    async def _is_told_apart(self, way: Approach, course: Course, own: FlowHop) -> bool:
+        """A silence may be a lost probe, which does not recur, or a filter. That would also end
+        the trace toward the router at which the outage began."""
+        if way.is_answered:
+            return True
+        witness, at = self.witnesses[own], course.flow_hop.at(course.top)
+        stops = (id for id, hop in course.listed.items() if hop == witness.hop - 1)
+        addresses = parse(witness.address), *map(self._baseline.address, islice(stops, 1))
+        ends = [_ends_with(await self._asker.approach(at, each), course) for each in addresses]
+        return ends == [True, False]
+
+    def _witnessed(self, course: Course) -> FlowHop | None:
+        """The flow whose witness judges it, unless it needs none."""
+        vantage, prefix = course.flow_hop[:2]
+        alike = (each for each in self.witnesses if each.prefix == prefix)
+        own = max(alike, key=lambda each: each.vantage == vantage, default=None)
+        return None if course.arrives or course.falls_short else own
+
+    def _gets_to(self, course: Course, last: Address) -> bool | None:
+        routers = self._baseline.identities([last])
+        is_met = last in course.hops.values() or any(map(course.meets, routers))
+        return is_met or self._are_one.get((course.last, last))
 
     def _stays_lost(self, course: Course) -> bool:
         """Whether its pair is lost, and nothing shows a return. Silence after a strange address
@@ -163,7 +203,7 @@ class Reach:
         courses = await asker.traces(
             asker.present(it for it in flow_hops if it[:3] not in tried), is_brief=True
         )
-        again = await asker.again(filter(self.is_lost, courses))
+        again = await asker.again(filter(self.is_lost, await self.placed(courses)))
         latest = {each.flow_hop: each for each in courses + again}
         for each in [*latest.values()] * self.was_refused:
             if each.end is End.DARK and not (each.is_refused or self.is_lost(each)):
@@ -185,3 +225,9 @@ class Reach:
         """Without those of a vantage that gets nowhere."""
         lost = await self._asker.without_outages([*filter(verdicts.get, verdicts)], are_lost=True)
         return {each: is_lost for each, is_lost in verdicts.items() if each in lost or not is_lost}
+
+
+def _ends_with(way: Approach, course: Course) -> bool:
+    """At the course's last hop, and after the same router."""
+    before = course.hops.get(course.top - 1)
+    return way.end == course.top and way.hops.get(course.top - 1) == before is not None

@@ -131,7 +131,8 @@ class Reroutes:
     async def _is_told(self, course: Course) -> bool:
         """Whether other origins' events stand for it: a balancer has gained a branch, which many
         share, or very many have moved to one way."""
-        hops = self._failures.unexplained(course)
+        if not (hops := self._failures.unexplained(course)):
+            return True
         new, at = {course.hops[hop] for hop in hops}, course.flow_hop.at(hops[0])
         met = [
             {address for way in each.panel.ways.values() for address in way.values()}
@@ -218,9 +219,7 @@ class Reroutes:
             courses = [each for each in await looks.at(panel.ways) if each.flow_hop in panel.ways]
             if first := next(filter(panel.left, courses), None):
                 times = Times(panel.steady_at[first.flow_hop], first.time)
-                passed = {*map(self._baseline.id, panel.ways[first.flow_hop].values())} - {NONE}
                 with self._asker.inquiry():
-                    await self._links.account_for(passed, first.time)
                     await self._prober.until(first.time + CONVERGENCE_S)
                     await self._review(reroute, times)
             else:
@@ -248,6 +247,9 @@ class Reroutes:
             self._new_answer(it.flow_hop.at(h), it.before[h], FIRST_REPEATS) for it, h in hops[:2]
         )
         is_steady = any(await self._prober.tasks.gather(asks))
+        for each in changed:
+            passed = {*map(self._baseline.id, each.before.values())} - {NONE}
+            await self._links.account_for(passed, each.time)
         reroute.is_in_review = False
         if not is_steady:
             return

@@ -56,27 +56,42 @@ class Vigil:
                     return shown[0], Times(down_at, seen_at)
             down_at = began
 
-    async def await_relapse(self, shows_it: Callable[[Course], bool]) -> tuple[Course, Times]:
-        """No flow crosses it, and one that did `shows_it` to be the link's own doing."""
-        prober, asker, up_at = self._prober, self._asker, 0.0
+    async def await_relapse(
+        self, shows_it: Callable[[Course], bool], was_crossed: bool
+    ) -> tuple[Course, Times]:
+        """No flow crosses it any more, and one that did `shows_it` to be the link's own doing."""
+        prober, up_at = self._prober, 0.0
         while True:
             await prober.sleep(LAST_LOOK_S)
             began = prober.now
-            if await self._find(self._present()[:1]):
-                up_at = began
-                continue
-            seen_at, flows = prober.now, self._present()
-            origin = self._baseline.origin.item  # any one of them may be cut off
-            some = [*{origin(_far(each).prefix): each for each in flows or self.flows}.values()]
-            if await self._find(flows) or await self._find(await self._traced(some[:ORIGINS])):
-                continue
-            courses = await asker.traces(asker.present(map(_far, some[:ORIGINS])))
-            heard = await asker.without_outages(courses, are_lost=True)
-            # A silence in the far end's place may be its rate limit.
-            shown = [it for it in heard if it.flow_hop.hop in it.hops or it.top < it.flow_hop.hop]
-            if any(map(shows_it, shown)) and not await self._is_crossed():
-                for course in filter(shows_it, await asker.traces(it.flow_hop for it in shown)):
-                    return course, Times(up_at, seen_at)
+            with self._asker.inquiry():
+                if await self._find(self._present()[:1]):
+                    up_at, was_crossed = began, True
+                    continue
+                times = Times(up_at, prober.now)
+                if await self._is_gone() and was_crossed and (it := await self._shown(shows_it)):
+                    return it, times
+
+    async def _is_gone(self) -> bool:
+        if await self._find(self._present()):
+            return False
+        return not await self._find(await self._traced(self._of_some_origins()))
+
+    async def _shown(self, shows_it: Callable[[Course], bool]) -> Course | None:
+        asker = self._asker
+        courses = await asker.traces(asker.present(map(_far, self._of_some_origins())))
+        short = [each for each in courses if each.top < each.flow_hop.hop]
+        # A silence in the far end's place may be its rate limit.
+        shown = [each for each in courses if each.flow_hop.hop in each.hops]
+        shown += await asker.without_outages(short, are_lost=True)
+        if not any(map(shows_it, shown)) or await self._is_crossed():
+            return None
+        return next(filter(shows_it, await asker.traces(it.flow_hop for it in shown)), None)
+
+    def _of_some_origins(self) -> list[Answers]:
+        """Any one of them may be cut off."""
+        origin, flows = self._baseline.origin.item, self._present() or self.flows
+        return [*{origin(_far(each).prefix): each for each in flows}.values()][:ORIGINS]
 
     def _present(self) -> list[Answers]:
         flows = (_moved(each, self._asker.unblocked(_far(each))) for each in self.flows)

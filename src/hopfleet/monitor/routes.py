@@ -90,6 +90,7 @@ class Routes:
             course = lost[0] if lost else await self._changed(flow_hop, expected, is_watched)
             times = Times(max([each.last_normal for each in losses], default=0.0), first.time)
             if course and not course.is_lost:
+                await self._links.account_for(course.listed, course.time)  # as they are by now
                 await self._reroutes.confirm(course, times, is_watched)
             elif course and first.is_lost:
                 await self._outages.confirm(course, times)

@@ -30,7 +30,7 @@ const mood = ({ kind, state }) => (["link_down", "unreachable"].includes(kind) ?
 const label = (event) => event.kind.replace("_", " ");
 const chip = (event) => html("a", { class: `chip ${mood(event)}`, ...leadsTo({ event: event.id }) }, label(event));
 
-function where({ near, far, asn, prefix, vantage, rtt_before_ms: before, rtt_after_ms: after, flapping }) {
+function where({ near, far, asn, prefix, vantage, rtt_before_ms: before, rtt_after_ms: after, flapping, may_be_idle: idle }) {
   const parts = [
     prefix ? pathLink(prefix, vantage ? { vantage } : {}) : asn && asLink(asn),
     vantage && `from ${vantage}`,
@@ -38,6 +38,7 @@ function where({ near, far, asn, prefix, vantage, rtt_before_ms: before, rtt_aft
     far && ["→ ", routerLink(far)],
     before !== null && after !== null && `${milliseconds(before)} to ${milliseconds(after)}`,
     flapping && html("span", { class: "chip warn" }, "flapping"),
+    idle && html("span", { class: "chip warn" }, "or only idle"),
   ];
   return parts.filter(Boolean).map((part) => [part, " "]);
 }

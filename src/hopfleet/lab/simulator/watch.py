@@ -69,7 +69,7 @@ class Watch:
             events, readings = self.monitor.take()
             self.readings += readings
             if events:
-                self.log.apply(LogEntry(self.log.news(_later(each, -START) for each in events)))
+                self.log.apply(self.log.entry_for([_later(each, -START) for each in events]))
             if self._out_dir and not self.fleet.unfinished:
                 self._publish(self._out_dir)
             elif self._concluded.done:
