@@ -47,9 +47,10 @@ class Loss:
         """If the routes changed during the round, the map may list only the other way."""
         baseline = self.wires.baseline
         heard = {baseline.id(it): hop for hop, it in baseline.measured(flow_hop).items()}
-        ends = {self.near: flow_hop.hop - 1 - self.gap, self.far: flow_hop.hop}
-        listed = baseline.listed(flow_hop)
-        return listed if self.wire in self.wires.on(listed) else ends | heard | listed
+        path = {self.far: flow_hop.hop} | heard | baseline.listed(flow_hop)
+        if baseline.identity[self.near] not in baseline.identity[[*path]]:
+            path[self.near] = flow_hop.hop - 1 - self.gap
+        return path
 
     @property
     def sightings(self) -> list[FlowHop]:
