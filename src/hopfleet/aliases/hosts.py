@@ -4,6 +4,7 @@ A router's pieces lie in one place, and its ingresses lead to the same addresses
 balancer lie in one place too. They get shares of their own once their links have parted them.
 """
 
+from array import array
 from collections import Counter
 from collections.abc import Iterable, Iterator, KeysView, Mapping
 from functools import cache
@@ -17,6 +18,7 @@ from hopfleet.aliases import traits
 from hopfleet.aliases.identities import Identities
 from hopfleet.aliases.positions import Columns, Position, Positions
 from hopfleet.aliases.steps import Steps
+from hopfleet.aliases.vicinities import Vicinities
 from hopfleet.core.addresses import BLOCK_BYTES, Address, is_identity
 from hopfleet.core.bookings import ECHOED
 
@@ -43,6 +45,8 @@ class Standing(NamedTuple):
     is_whole: bool = False  # alias probes tie its router's addresses
     is_lodger: bool = False  # a last hop with nothing in common with its host but the place
     is_adrift: bool = False  # a last hop without Echoes, whose place depends on the way there
+    vicinity: Address | None = None  # see `aliases.vicinities`
+    beside: tuple[Address, ...] = ()  # listed routers that only links tell from it
 
 
 class Hosts:
@@ -54,8 +58,10 @@ class Hosts:
         self._identities, self._hosts = identities, dict(hosts)
         self._positions, self._steps = Positions(vantages), Steps()
         self._sure = min(SURE_VANTAGES, vantages)
+        self._vicinities = Vicinities(self._positions, self._steps, self._sure)
         self._columns: dict[Address, int] = {}
         self._addresses: list[Address] = []
+        self._listed = array("q")  # columns
         # By column: its replies, those at which it is due, its identity's at the last look, and
         # the hop limits that its errors start with.
         self._counts = np.zeros((4, 0), np.int64)
@@ -67,6 +73,8 @@ class Hosts:
         for address in dict.fromkeys(addresses):
             if address not in self._columns:
                 self._columns[address] = len(self._addresses)
+                if self._identities.is_listed(address):
+                    self._listed.append(len(self._addresses))
                 self._addresses.append(address)
         if len(self._addresses) > self._counts.shape[1]:
             self._counts = np.pad(self._counts, ((0, 0), (0, len(self._addresses))))
@@ -151,7 +159,7 @@ class Hosts:
             is_likely = weight < BUSY_REPLIES or identities.give_signals(identity, other)
             is_kindred = is_alike or egresses + (position.is_echoed and is_likely) >= 2
             if position.is_echoed and not is_kindred:
-                is_kindred = self._may_balance_by_source(columns, self._columns_of(other))
+                is_kindred = self._may_balance_by_source(identity, other)
             is_listed, is_small = identities.is_listed(other), 2 * self._weight(other) < weight
             if is_small and not is_listed:  # pieces grow side by side
                 outgrown += [other] * (is_kindred and self._hosts_of(other)[-1] in heads)
@@ -178,13 +186,25 @@ class Hosts:
         is_located = position.is_comparable or weight * (1 + leads_on) >= LOCATED_REPLIES
         is_settled = is_whole or (is_alone and (position.is_echoed or is_placed))
         is_adrift = not position.is_echoed and self._is_dead_end(columns)
-        kind = is_whole, is_lodger, is_adrift
-        return host, Standing(position.seen_by, is_located, is_settled, *kind)
+        first = self._vicinities.place(columns, position, identities.may_be_egresses(identity))
+        kind = is_whole, is_lodger, is_adrift, self._addresses[first]
+        beside = () if is_whole else self._listed_beside(identity, position)
+        return host, Standing(position.seen_by, is_located, is_settled, *kind, beside)
 
-    def _may_balance_by_source(self, one: list[int], other: list[int]) -> bool:
-        """Other vantages take other links of a bundle, so their next addresses part nothing."""
+    def _listed_beside(self, identity: Address, position: Position) -> tuple[Address, ...]:
+        if not position.is_echoed:
+            return ()
+        identities, there = self._identities, self._positions.echoing_alike(position, self._listed)
+        names = dict.fromkeys(identities.name_of(self._addresses[each]) for each in there)
+        alike = (each for each in names if identities.are_alike(identity, each))
+        return tuple(each for each in alike if not identities.are_apart(identity, each))
+
+    def _may_balance_by_source(self, *identities: Address) -> bool:
+        """Other vantages take other links of a bundle, so only next routers part them, and only
+        once those of both have shown."""
+        one, other = map(self._columns_of, identities)
         a, b = self._next_routers(one), self._next_routers(other)
-        return not (a.isdisjoint(b) or self._positions.share_a_vantage(one, other))
+        return not ((a and b and a.isdisjoint(b)) or self._positions.share_a_vantage(one, other))
 
     def _may_lodge(self, identity: Address, host: Address) -> bool:
         """A site's last hops lead nowhere but back, follow few routers and have vantages in common.

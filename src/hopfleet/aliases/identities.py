@@ -200,6 +200,11 @@ class Identities:
     def are_strangers(self, a: Address, b: Address) -> bool:
         return self._group(a).is_stranger_to(self._group(b))
 
+    def are_alike(self, a: Address, b: Address) -> bool:
+        """Whether they give the same signals, as far as alias probes have asked."""
+        one, other = self._group(a), self._group(b)
+        return not (one.traits & other.traits & PROBED and differ(one.signals, other.signals))
+
     def give_signals(self, *addresses: Address) -> bool:
         return all(self._group(address).signals for address in addresses)
 

@@ -61,7 +61,7 @@ typedef struct {
     char limited, frail, is_placed, is_shadow, is_trial; /* of a router, like all that follows */
     char is_unsettled, is_adrift;
     unsigned char nearest;                     /* the lowest hop limit that has expired there */
-    PyObject *family, *block;
+    PyObject *family, *block, *vicinity;
     Interface *head;
     Interface *interface;
     unsigned long long bits; /* see `bloom` */

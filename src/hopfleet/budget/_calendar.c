@@ -238,6 +238,7 @@ static void pay_for(const Scheduler *sched, Account *router, const Claim *claim,
     }
     if (unpaid < 1 && !is_rush) return;
     make_way((PyObject *)router, unpaid, now), make_way(router->family, unpaid, now);
+    make_way(router->vicinity, unpaid, now);
     router->surprises *= expf(smaller(router->surprised_at - now, 0) / sched->memory_s);
     router->surprises++, router->surprised_at = now;
     if (claim && unpaid == 1 && router->is_placed) router->is_placed = router->review_replies = 0;
@@ -369,6 +370,7 @@ static void account_free(Account *a) {
     Py_XDECREF(a->family);
     Py_XDECREF(a->head);
     Py_XDECREF(a->block);
+    Py_XDECREF(a->vicinity);
     Py_XDECREF(a->interface);
     timeline_free(&a->line);
 }
@@ -433,7 +435,7 @@ TYPE(Account, account_free, account_methods, NUMBER(Timeline, opens_at), NUMBER(
      NUMBER(Account, tightness), NUMBER(Account, reserve), NUMBER(Account, replies),
      NUMBER(Account, queued), NUMBER(Account, review_replies), NUMBER(Account, review_load),
      OBJECT(Account, interface), OBJECT(Account, family), OBJECT(Account, block), FLAG(Account, limited),
-     FLAG(Account, frail), FLAG(Account, is_trial), OBJECT(Account, head),
+     FLAG(Account, frail), FLAG(Account, is_trial), OBJECT(Account, head), OBJECT(Account, vicinity),
      FLAG(Account, is_unsettled), FLAG(Account, is_adrift),
      FLAG(Account, is_placed), FLAG(Account, is_shadow));
 TYPE(Stream, timeline_free, NULL, {"waiting", T_INT, offsetof(Timeline, waiting), READONLY},

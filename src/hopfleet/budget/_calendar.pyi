@@ -38,6 +38,7 @@ class Account:
     review_load: float  # likewise, for the sum of those two
     family: Account  # shared with all that may be the same router. Delete it for none.
     block: Account  # shared with the other newcomers of its address block. Likewise.
+    vicinity: Account  # shared with all that may lie in its place. Likewise.
     head: Interface  # of that family or block, where its unforeseen replies count. Likewise.
     is_unsettled: bool  # it may be a piece that nothing ties, and so pays at `Scheduler.hops`
     is_adrift: bool  # and so may those at any other hop limit

@@ -124,6 +124,7 @@ static int price(Scheduler *sched, const Claim *claim, double now, Entries *entr
         double unnamed = router->family ? ((Account *)router->family)->unnamed : 0;
         add_shared(entries, router->family, entry->chance * (1 + unnamed), is_young ? 1 : 2);
         add_shared(entries, router->block, entry->chance, 2);
+        add_shared(entries, router->vicinity, entry->chance, 2);
     }
     if (o->joined >= GUESS) {
         double *guess_s = &spacings_s[o->joined - GUESS], *place_s = &spacings_s[o->joined - PLACE];

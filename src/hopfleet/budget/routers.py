@@ -1,11 +1,12 @@
 """One account for each budget identity, and those that it shares while it may be only a piece.
 
 Identities that lie in one place share one router's slots: see `aliases.hosts`. Until its place is
-known, an identity is a *newcomer*, and may be a piece of any router.
+known, an identity is a *newcomer*, and may be a piece of any router. Links part a family, but
+prove nothing. So its members still share the slots of their vicinity, as far as a round can afford.
 """
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Hashable, Iterable, Mapping
 from operator import attrgetter
 
@@ -26,12 +27,15 @@ FIRST_PART, SEEN_PART = 0.1, 0.2  # the second is the most that it gets for the 
 HOT_PART, SHORTEST_S = 0.25, 60.0  # a share is needed for this part of the hottest router's load
 # More than so many in one place, with nothing else in common, are a site with several routers.
 LODGERS_PER_SHARE = 48
+# A vicinity gets a share for every so many replies, so its time grows only with their logarithm.
+VICINITY_REPLIES = 20_000
 # A footprint names only so many. For each one that it names, so many others may answer instead.
 NAMED_PIECES, MOST_UNNAMED = 8, 2.0
 
 # Probes start at what fits beside the tightest router that has answered. But a round must end.
 MOST_TIGHTNESS = 5.0
 LEAST_HOST_PART = 0.1  # of the usual rate; a tighter router would stall neighbours that it hosts
+UNLISTED_PART = 0.4  # of a listed router's slots: what its other addresses may get beside them
 LEAST_ROOM = 3  # for surprises; a listed router with less is frail
 
 REVIEW_GROWTH, LEAST_REVIEW_STEP = 0.05, 3  # of its load, after which its rate and heat are renewed
@@ -47,9 +51,11 @@ class Router(Account):
     __slots__ = (
         *("addresses", "gates", "hosted", "hosted_by", "identity", "pushed", "reviewed"),
         *("is_located", "standing", "known_since", "limits", "name", "pace", "remembered"),
+        "counted",
     )
 
     family: "Family"
+    counted: float  # of its replies, at its vicinity
 
     def __init__(self, identity: Address, usual: Pace, now: float) -> None:
         self.identity = identity
@@ -90,8 +96,10 @@ class Routers(dict[Address, Interface]):
         self.by_identity: dict[Address, Router] = {}
         self.hottest_s = 0.0
         self.is_wary = False
+        self._tightness = 1.0  # the most of any router that has answered
         self._hottest: Router | None = None
         self._blocks: dict[bytes, Interface] = {}
+        self._vicinities: defaultdict[tuple[Address, float], Account] = defaultdict(Account)
         self._block_sizes: Counter[bytes] = Counter()
         self._hosts: dict[Address, Address | None] = {}
         self.moved: dict[Address, Address] = {}  # for the shards: interfaces' new identities
@@ -147,6 +155,12 @@ class Routers(dict[Address, Interface]):
             router.pace, router.name, router.is_placed = self.usual, None, False
         self._listed = {a: each.addresses[0] for each in job.inventory for a in each.addresses}
         self._budgets = {each.addresses[0]: each.budget for each in job.inventory}
+        self._tightest_in = {  # each block that has a router below the usual rate
+            address[:BLOCK_BYTES]: [each.addresses[0]]
+            for each in sorted(job.inventory, key=lambda it: -it.budget.rate)
+            if each.budget.rate < self.usual.budget.rate and not each.toward
+            for address in each.addresses
+        }
         self.identify(self._listed)
         for each in job.inventory:
             router = self[each.addresses[0]].router
@@ -262,6 +276,8 @@ class Routers(dict[Address, Interface]):
         router.reserve, router.room = router.pace.reserve, router.pace.room
         most = 1 if router.is_placed else MOST_TIGHTNESS
         router.tightness = min(router.pace.slot_s / self.usual.slot_s, most)
+        if router.replies:
+            self._tightness = max(self._tightness, router.tightness)
         self.set_pace(router, full)
         if self.is_wary and not (router.name or full is not router.pace):
             router.slot_s /= min(WARY_PART + router.pushed / PUSHED_REPLIES, 1)
@@ -276,6 +292,27 @@ class Routers(dict[Address, Interface]):
         router.allowance_s = 0.0 if is_whole else self.usual.slot_s / part
         router.is_unsettled = not (router.name or router.standing.is_settled)
         router.is_adrift = router.is_unsettled and router.standing.is_adrift
+        if not router.is_located and router.replies < LEAST_REVIEW_STEP:
+            router.allowance_s *= self._tightness
+        _leave_vicinity(router)
+        if router.standing.vicinity and not is_whole:
+            self._enter_vicinity(router, router.standing.vicinity)
+
+    def _enter_vicinity(self, router: Router, name: Address) -> None:
+        first_s = self._beside_s(router.standing.beside, self.usual.slot_s)
+        vicinity = router.vicinity = self._vicinities[name, first_s]
+        vicinity.replies += router.replies
+        shares = (vicinity.replies + 1) / VICINITY_REPLIES
+        vicinity.slot_s = min(first_s, self.usual.slot_s / shares)
+        if not hasattr(router, "counted"):  # its first replies were booked at none
+            vicinity.owe(min(router.replies, LEAST_REVIEW_STEP) * vicinity.slot_s, self.now)
+        router.counted = router.replies
+
+    def _beside_s(self, listed: Iterable[Address], least_s: float) -> float:
+        """The slot of addresses that the inventory may lack for any of these routers."""
+        slots = [pace(self._budgets[it], self._share).slot_s for it in listed if it in self._budgets]
+        most_s = self.usual.slot_s / LEAST_HOST_PART
+        return max(least_s, min(max(slots, default=0) / UNLISTED_PART, most_s))
 
     def learned(self, rate: float) -> Pace:
         burst = min(LEARNED_BURST + int(rate * LEARNED_BURST_S), self.usual.budget.burst)
@@ -328,6 +365,8 @@ class Routers(dict[Address, Interface]):
         new.known_since = min(new.known_since, old.known_since)
         if hasattr(old, "family") and not new.addresses:
             new.family = old.family  # until the families are formed anew
+        if not new.standing.vicinity:
+            new.standing = new.standing._replace(vicinity=old.standing.vicinity)
         if old.addresses:
             old.interface = self[old.addresses[0]]
         if not (old.addresses and new.addresses):
@@ -337,6 +376,7 @@ class Routers(dict[Address, Interface]):
             new.remembered += old.remembered
             new.is_located |= old.is_located
             new.taken_s += old.taken_s
+            _leave_vicinity(old)
             del self.by_identity[old.identity], old.interface
 
     def _regroup(self, routers: Iterable[Router]) -> None:
@@ -425,9 +465,16 @@ class Routers(dict[Address, Interface]):
     def _newcomers(self, block: bytes) -> Interface:
         if block not in self._blocks:
             self._blocks[block] = self._stand_in(block)
-        shares = BESIDE_PART * max(self._block_sizes[block] / BLOCK_ADDRESSES, 1)
-        self._blocks[block].router.slot_s = self.usual.slot_s / shares
+        slot_s = self._beside_s(self._tightest_in.get(block, ()), self.usual.slot_s / BESIDE_PART)
+        shares = max(self._block_sizes[block] / BLOCK_ADDRESSES, 1)
+        self._blocks[block].router.slot_s = slot_s / shares
         return self._blocks[block]
+
+
+def _leave_vicinity(router: Router) -> None:
+    if hasattr(router, "vicinity"):
+        router.vicinity.replies -= router.counted
+        del router.vicinity
 
 
 def _slot_part(account: Account) -> float:

@@ -1,0 +1,51 @@
+"""Addresses that may lie in one place, and so may be one router whatever their links suggest.
+
+Each identity follows the first address that was heard in its place, which may follow an earlier
+one. The first of that chain names their *vicinity*, so names last however identities change.
+"""
+
+import numpy as np
+
+from hopfleet.aliases.positions import COMPARED, Position, Positions
+from hopfleet.aliases.steps import Steps
+
+
+class Vicinities:
+    """Addresses are columns, numbered as they were first heard."""
+
+    def __init__(self, positions: Positions, steps: Steps, sure_votes: int) -> None:
+        self._positions, self._steps, self._sure = positions, steps, sure_votes
+        self._follows: dict[int, int] = {}
+
+    def place(self, columns: list[int], position: Position, is_egress: bool) -> int:
+        """The address that names an identity's vicinity."""
+        there = self._there(columns, position)
+        if not there and is_egress and not position.is_echoed:
+            there = self._beside_egress(columns)
+        for column in columns:
+            self._follows.pop(column, None)
+        first = min([*columns, *map(self._first, there)])
+        self._follows |= {column: first for column in columns if column != first}
+        return first
+
+    def _first(self, column: int) -> int:
+        while column in self._follows:
+            column = self._follows[column]
+        return column
+
+    def _there(self, columns: list[int], position: Position) -> list[int]:
+        """The earliest of those that are surest to lie there."""
+        near = np.setdiff1d(self._positions.alike(position), columns, assume_unique=True)
+        if not position.is_echoed:
+            votes = np.minimum(self._positions.votes(position, near), self._sure)
+            near = near[votes == votes.max(initial=0)]
+        earliest: list[int] = near[:COMPARED].tolist()
+        return earliest
+
+    def _beside_egress(self, columns: list[int]) -> list[int]:
+        """A router's egresses follow the same addresses, whichever vantages see them."""
+        steps = self._steps
+        nears = {near for column in columns for near in steps.before[column]}
+        fars = np.array([far for near in nears for far in steps.after[near]], np.intp)
+        beside: list[int] = fars[~self._positions.are_echoed(fars)].tolist()
+        return beside
