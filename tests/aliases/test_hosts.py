@@ -12,7 +12,6 @@ from hopfleet.core.addresses import parse
 from hopfleet.core.bookings import ANSWER, ECHOED
 from hopfleet.core.findings import Signals
 from hopfleet.core.job import Budget, Router
-from tests.support.known import known_issue
 
 
 def end(name, link, side):
@@ -159,7 +158,7 @@ def test_a_router_that_few_vantages_see_is_not_settled():
     sketch.path(router, end("b", 0, 1))
     sketch.hear(router, replies=EXPLORED_REPLIES)
     assert sketch.booked(router) == [router]
-    assert sketch.located[router] == Standing(4 / 8, is_located=True)
+    assert sketch.located[router] == Standing(4 / 8, is_located=True, vicinity=router)
 
 
 def test_an_ingress_finds_its_router_before_any_link_is_proved():
@@ -307,11 +306,21 @@ def test_a_stranger_that_forwards_alike_is_a_host_only_if_there_is_no_other(is_h
     assert sketch.booked(piece) == [piece, hub if is_hub_known else stranger]
 
 
-@known_issue("Routers that have become one")
 def test_pieces_with_equal_echoes_share_until_their_counters_are_compared():
     sketch, pieces = Sketch(), [end(name, 0, 1) for name in "ab"]
     for vantage, piece in enumerate(pieces):
         sketch.path(piece, end(f"c{vantage}", 0, 1))
         sketch.echo(piece)
         sketch.hear(piece, vantages=[vantage], replies=EXPLORED_REPLIES)
-    assert sketch.share(*pieces)
+    sketch.booked(pieces[0])
+    assert {sketch.located[piece].vicinity for piece in pieces} == {pieces[0]}
+
+
+def test_two_halves_with_aliases_of_their_own_share_while_no_step_has_shown():
+    """A warm round asks few flows at two hops in a row."""
+    sketch, halves = Sketch(), [[end(name, link, 1) for link in range(2)] for name in "ab"]
+    for vantage, half in enumerate(halves):
+        sketch.identities.add_signals(half[0], Signals.COUNTER, half[1])
+        sketch.echo(half[0])
+        sketch.hear(half[0], vantages=[vantage], replies=EXPLORED_REPLIES)
+    assert sketch.share(halves[0][0], halves[1][0])

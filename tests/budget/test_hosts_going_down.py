@@ -9,7 +9,6 @@ from hopfleet.lab.simulator import run
 from tests.budget.test_bunched_errors import Discovering
 from tests.budget.test_overruns import all_listed, overrun
 from tests.shard.test_between_rounds import trace_live
-from tests.support.known import known_issue
 
 VANTAGES = 20
 
@@ -29,7 +28,7 @@ def trace_from_all(tmp_path, monkeypatch):
 
         monkeypatch.setattr(run, "Routers", Failing)
         monkeypatch.setattr("hopfleet.lab.emulator.buckets.DISORDER_S", 5.0)
-        pairs = [(vantage, network.target(0)) for vantage in range(VANTAGES)]
+        pairs = [(vantage, network.target(0)) for vantage in range(network.shape.agents)]
         played, traces = trace_live(network, pairs[:1], pairs[1:], out=tmp_path)
         assert not overrun(drawing, played)
         assert {each[-1].outcome for each in traces[1:]} == {Outcome.UNREACHABLE}
@@ -47,6 +46,15 @@ def test_a_host_that_has_answered(trace_from_all, gone_at):
     trace_from_all(drawn(), gone_at)
 
 
+def test_as_many_traces_as_a_fleet_runs_at_once_all_end(trace_from_all):
+    trace_from_all(all_listed(Drawing(64).sites("core agg edge", 1, 1)))
+
+
+def test_an_unlisted_last_hop_with_many_ingresses_behind_silent_routers(trace_from_all):
+    drawing = Drawing(VANTAGES, "gw# a# b# edge").sites("edge", 1, 1)
+    trace_from_all(drawing.set("a#", silent=True))
+
+
 def test_one_vantages_uplink_is_dead(trace_from_all):
     trace_from_all(drawn().set("gw0", filters=Filter.DROPS_PROBES))
 
@@ -58,10 +66,12 @@ def test_traces_from_many_vantages_to_a_dark_address_still_end_in_time(tmp_path)
 
 
 @pytest.mark.parametrize(
-    "is_listed", [True, pytest.param(False, marks=known_issue("Many traces to one address"))]
+    ("is_listed", "fate"), [(True, Fate.ANSWERS), (False, Fate.ANSWERS), (False, Fate.DARK)]
 )
-def test_silent_routers_on_their_own_ways_hold_up_no_other_vantages_trace(tmp_path, is_listed):
-    drawing = Drawing(64, "gw# a# b# c# d# e# f# g# core").sites("core edge", 1, 1, [Fate.ANSWERS])
+def test_silent_routers_on_their_own_ways_hold_up_no_other_vantages_trace(
+    tmp_path, is_listed, fate
+):
+    drawing = Drawing(64, "gw# a# b# c# d# e# f# g# core").sites("core edge", 1, 1, [fate])
     network = (
         drawing.set("a# c# e# g#", silent=True).set("gw# b# d# f#", inventory=is_listed).network()
     )

@@ -11,7 +11,6 @@ from hopfleet.shard.discovery import DARK_S, Discovery
 from hopfleet.shard.gauges import Gauges
 from hopfleet.shard.outlook import Outlook
 from hopfleet.shard.requests import Request
-from tests.support.known import known_issue
 
 TARGET = bytes([0x20, 1]) + bytes(14)
 OUTLOOK = Outlook(Drawing().sites("core edge").network().job(), Gauges(8))
@@ -74,10 +73,7 @@ def test_a_late_refusal_costs_a_second_slot_before_any_bunch_has_shown():
         assert discovery.take_failure(flow, refusal, prompt_s=1.0) == slots
 
 
-@pytest.mark.parametrize(
-    "prefix",
-    [NO_PREFIX, pytest.param(0, marks=known_issue("A last hop that filters some vantages"))],
-)
+@pytest.mark.parametrize("prefix", [NO_PREFIX, 0])
 def test_a_few_filtered_vantages_do_not_speak_for_the_others(prefix):
     discovery, requests = Discovery(OUTLOOK), [Request() for _ in range(24)]
     edge = Result(0, Method.UDP, TARGET, 0, 5, Outcome.TIME_EXCEEDED, bytes([0x20, 2]) + bytes(14))

@@ -148,7 +148,8 @@ class Hosts:
         # Failing a busier host, it stays in its family, or takes that to a listed router.
         heads = {self._hosts_of(each)[-1] for each in identities.members(identity)}
         outgrown, listed = list[Address](), list[Address]()
-        for other, is_alike in self._in_its_place(identity, columns, position):
+        near = self._positions.near(position)
+        for other, is_alike in self._in_its_place(identity, columns, position, near):
             if identities.are_apart(identity, other):
                 continue
             is_alone = False
@@ -186,7 +187,8 @@ class Hosts:
         is_located = position.is_comparable or weight * (1 + leads_on) >= LOCATED_REPLIES
         is_settled = is_whole or (is_alone and (position.is_echoed or is_placed))
         is_adrift = not position.is_echoed and self._is_dead_end(columns)
-        first = self._vicinities.place(columns, position, identities.may_be_egresses(identity))
+        is_mute_egress = not position.is_echoed and identities.may_be_egresses(identity)
+        first = self._vicinities.place(columns, position, near, is_mute_egress)
         kind = is_whole, is_lodger, is_adrift, self._addresses[first]
         beside = () if is_whole else self._listed_beside(identity, position)
         return host, Standing(position.seen_by, is_located, is_settled, *kind, beside)
@@ -194,7 +196,8 @@ class Hosts:
     def _listed_beside(self, identity: Address, position: Position) -> tuple[Address, ...]:
         if not position.is_echoed:
             return ()
-        identities, there = self._identities, self._positions.echoing_alike(position, self._listed)
+        identities = self._identities
+        there = self._positions.echoing_alike(position, np.array(self._listed))
         names = dict.fromkeys(identities.name_of(self._addresses[each]) for each in there)
         alike = (each for each in names if identities.are_alike(identity, each))
         return tuple(each for each in alike if not identities.are_apart(identity, each))
@@ -218,7 +221,7 @@ class Hosts:
         return self._positions.share_a_vantage(columns, self._columns_of(host))
 
     def _in_its_place(
-        self, identity: Address, columns: list[int], position: Position
+        self, identity: Address, columns: list[int], position: Position, near: Columns
     ) -> Iterator[tuple[Address, bool]]:
         """Those that forward alike, and then those that most common vantages see there."""
         identities, positions = self._identities, self._positions
@@ -229,7 +232,7 @@ class Hosts:
             if not positions.echo_apart(position, self._columns_of(other)):
                 yield other, True
         beside = self._steps.beside(columns)
-        for other in self._others(identity, self._lying_alike(columns[0], position)):
+        for other in self._others(identity, self._lying_alike(columns[0], position, near)):
             if not beside.isdisjoint(self._columns_of(other)):
                 continue
             agreed, common = positions.compare(position, self._columns_of(other))
@@ -273,10 +276,10 @@ class Hosts:
         alike = [members[other] for other, count in shared.items() if count >= least]
         return sorted(alike, key=self._counts[2].item, reverse=True)
 
-    def _lying_alike(self, column: int, position: Position) -> list[int]:
+    def _lying_alike(self, column: int, position: Position, near: Columns) -> list[int]:
         """Busier ones of its own block first, then the surest, and of those the busiest. Small ones
         will find this one themselves."""
-        weights, near = self._counts[2], self._positions.near(position)
+        weights = self._counts[2]
         near = near[weights[near] >= min(weights[column] / 2, LINKED_REPLIES)]
         votes = self._positions.votes(position, near)
         order = np.lexsort((-weights[near], -np.minimum(votes, self._sure)))

@@ -93,19 +93,10 @@ class Positions:
         agreed = agree(self._table[rows[few]], seen[few]).view(np.uint8)
         return np.flatnonzero(agreed.sum(axis=0, dtype=np.uint8) > is_echoed * LANDMARKS // 2)
 
-    def alike(self, position: Position) -> Columns:
-        """The addresses that all landmarks see there. If it lacks their Echoes, those that do
-        too, and that any vantage sees there."""
-        if position.is_echoed:
-            echoes = self._table[:LANDMARKS]
-            return np.flatnonzero(agree(echoes, position.places[:LANDMARKS]).all(axis=0))
-        near = self.near(position)
-        return near[~self.are_echoed(near)]
-
-    def echoing_alike(self, position: Position, columns: Sequence[int]) -> Columns:
+    def echoing_alike(self, position: Position, columns: Columns) -> Columns:
         """Those of the addresses that all landmarks see there."""
-        echoes = self._table[:LANDMARKS].take(some := np.array(columns), axis=1, mode="clip")
-        alike: Columns = some[agree(echoes, position.places[:LANDMARKS]).all(axis=0)]
+        echoes = self._table[:LANDMARKS].take(columns, axis=1, mode="clip")
+        alike: Columns = columns[agree(echoes, position.places[:LANDMARKS]).all(axis=0)]
         return alike
 
     def are_echoed(self, columns: Columns) -> NDArray[np.bool_]:

@@ -6,7 +6,7 @@ one. The first of that chain names their *vicinity*, so names last however ident
 
 import numpy as np
 
-from hopfleet.aliases.positions import COMPARED, Position, Positions
+from hopfleet.aliases.positions import COMPARED, Columns, Position, Positions
 from hopfleet.aliases.steps import Steps
 
 
@@ -17,10 +17,12 @@ class Vicinities:
         self._positions, self._steps, self._sure = positions, steps, sure_votes
         self._follows: dict[int, int] = {}
 
-    def place(self, columns: list[int], position: Position, is_egress: bool) -> int:
-        """The address that names an identity's vicinity."""
-        there = self._there(columns, position)
-        if not there and is_egress and not position.is_echoed:
+    def place(
+        self, columns: list[int], position: Position, near: Columns, is_mute_egress: bool
+    ) -> int:
+        """The address that names an identity's vicinity. `near` is from `Positions.near`."""
+        there = self._there(position, near[~np.isin(near, columns)])
+        if not there and is_mute_egress:
             there = self._beside_egress(columns)
         for column in columns:
             self._follows.pop(column, None)
@@ -33,10 +35,12 @@ class Vicinities:
             column = self._follows[column]
         return column
 
-    def _there(self, columns: list[int], position: Position) -> list[int]:
+    def _there(self, position: Position, near: Columns) -> list[int]:
         """The earliest of those that are surest to lie there."""
-        near = np.setdiff1d(self._positions.alike(position), columns, assume_unique=True)
-        if not position.is_echoed:
+        if position.is_echoed:
+            near = self._positions.echoing_alike(position, near)
+        else:
+            near = near[~self._positions.are_echoed(near)]
             votes = np.minimum(self._positions.votes(position, near), self._sure)
             near = near[votes == votes.max(initial=0)]
         earliest: list[int] = near[:COMPARED].tolist()

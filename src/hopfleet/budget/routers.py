@@ -96,7 +96,6 @@ class Routers(dict[Address, Interface]):
         self.by_identity: dict[Address, Router] = {}
         self.hottest_s = 0.0
         self.is_wary = False
-        self._tightness = 1.0  # the most of any router that has answered
         self._hottest: Router | None = None
         self._blocks: dict[bytes, Interface] = {}
         self._vicinities: defaultdict[tuple[Address, float], Account] = defaultdict(Account)
@@ -155,12 +154,12 @@ class Routers(dict[Address, Interface]):
             router.pace, router.name, router.is_placed = self.usual, None, False
         self._listed = {a: each.addresses[0] for each in job.inventory for a in each.addresses}
         self._budgets = {each.addresses[0]: each.budget for each in job.inventory}
-        self._tightest_in = {  # each block that has a router below the usual rate
-            address[:BLOCK_BYTES]: [each.addresses[0]]
-            for each in sorted(job.inventory, key=lambda it: -it.budget.rate)
-            if each.budget.rate < self.usual.budget.rate and not each.toward
-            for address in each.addresses
-        }
+        self._tight_in: dict[bytes, list[Address]] = {}  # by block
+        self._tightness = 1.0  # the most of any router that has answered
+        for each in job.inventory:
+            if each.budget.rate < self.usual.budget.rate and not each.toward:
+                for block in {address[:BLOCK_BYTES] for address in each.addresses}:
+                    self._tight_in.setdefault(block, []).append(each.addresses[0])
         self.identify(self._listed)
         for each in job.inventory:
             router = self[each.addresses[0]].router
@@ -292,14 +291,17 @@ class Routers(dict[Address, Interface]):
         router.allowance_s = 0.0 if is_whole else self.usual.slot_s / part
         router.is_unsettled = not (router.name or router.standing.is_settled)
         router.is_adrift = router.is_unsettled and router.standing.is_adrift
-        if not router.is_located and router.replies < LEAST_REVIEW_STEP:
+        name, beside = router.standing.vicinity, list(router.standing.beside)
+        if not router.is_located and router.replies < LEAST_REVIEW_STEP:  # its Echoes are still out
             router.allowance_s *= self._tightness
+            tight = self._tight_in.get(block := router.identity[:BLOCK_BYTES], ())
+            if heard := [each for each in tight if each in self and self[each].router.replies]:
+                name, beside = block, heard
         _leave_vicinity(router)
-        if router.standing.vicinity and not is_whole:
-            self._enter_vicinity(router, router.standing.vicinity)
+        if name and not is_whole:
+            self._enter_vicinity(router, name, self._beside_s(beside))
 
-    def _enter_vicinity(self, router: Router, name: Address) -> None:
-        first_s = self._beside_s(router.standing.beside, self.usual.slot_s)
+    def _enter_vicinity(self, router: Router, name: bytes, first_s: float) -> None:
         vicinity = router.vicinity = self._vicinities[name, first_s]
         vicinity.replies += router.replies
         shares = (vicinity.replies + 1) / VICINITY_REPLIES
@@ -308,11 +310,13 @@ class Routers(dict[Address, Interface]):
             vicinity.owe(min(router.replies, LEAST_REVIEW_STEP) * vicinity.slot_s, self.now)
         router.counted = router.replies
 
-    def _beside_s(self, listed: Iterable[Address], least_s: float) -> float:
+    def _beside_s(self, listed: Iterable[Address]) -> float:
         """The slot of addresses that the inventory may lack for any of these routers."""
-        slots = [pace(self._budgets[it], self._share).slot_s for it in listed if it in self._budgets]
+        slots = [
+            pace(self._budgets[it], self._share).slot_s for it in listed if it in self._budgets
+        ]
         most_s = self.usual.slot_s / LEAST_HOST_PART
-        return max(least_s, min(max(slots, default=0) / UNLISTED_PART, most_s))
+        return max(self.usual.slot_s, min(max(slots, default=0) / UNLISTED_PART, most_s))
 
     def learned(self, rate: float) -> Pace:
         burst = min(LEARNED_BURST + int(rate * LEARNED_BURST_S), self.usual.budget.burst)
@@ -465,9 +469,8 @@ class Routers(dict[Address, Interface]):
     def _newcomers(self, block: bytes) -> Interface:
         if block not in self._blocks:
             self._blocks[block] = self._stand_in(block)
-        slot_s = self._beside_s(self._tightest_in.get(block, ()), self.usual.slot_s / BESIDE_PART)
-        shares = max(self._block_sizes[block] / BLOCK_ADDRESSES, 1)
-        self._blocks[block].router.slot_s = slot_s / shares
+        shares = BESIDE_PART * max(self._block_sizes[block] / BLOCK_ADDRESSES, 1)
+        self._blocks[block].router.slot_s = self.usual.slot_s / shares
         return self._blocks[block]
 
 

@@ -22,7 +22,9 @@ WARY = 128  # its trials go at the pace of the tightest listed router
 NO_CLAIM, COPY = -1, -2  # the ids of an answer whose claim is forgotten, and of a further reply
 ECHOED = -3  # and of an Echo Reply, which costs nothing. Its vantage is a landmark's number.
 
-TRACE_TIMEOUT_S = 60.0  # after which a live trace asks no further hop
+# After which a live trace asks no further hop: if it has had to take turns with others toward its
+# target, and if not.
+TRACE_TIMEOUT_S, LONE_TRACE_S = 105.0, 60.0
 # A router that cannot reach a neighbour says so after 3 s (RFC 4861). Until then, silence does not
 # show that a probe cost nothing.
 LATE_S = 3.3

@@ -14,7 +14,7 @@ from typing import TypeAlias
 from hopfleet.core.addresses import BLOCK_BYTES, Address
 from hopfleet.core.bookings import ALIAS, LATE_S
 from hopfleet.core.findings import NO_PREFIX
-from hopfleet.core.probes import Result
+from hopfleet.core.probes import MAX_HOP_LIMIT, Result
 from hopfleet.planner.probing import Flow
 from hopfleet.shard.outlook import SURE, Outlook
 from hopfleet.shard.requests import Request, expired_from, toward
@@ -24,7 +24,7 @@ DISCOVERY_S = 3.0  # RFC 4861
 FIRST_PART, HELD_PART = 0.3, 0.2
 UNEVEN_HOPS = 2  # by which another flow's way may be shorter
 LOOK_S = 0.09  # between two looks for places that silences have left
-DARK_VANTAGES = 9  # whose live traces speak for all, since the last hop may filter a few
+DARK_VANTAGES = 9  # whose silences speak for all, since the last hop may filter a few
 DARK_S = 5.0  # for which a silence counts
 
 _Last: TypeAlias = (
@@ -38,7 +38,7 @@ class Discovery:
         self._needed: set[int] = set()  # prefixes, where that has shown
         # By address, and the router or vantage past which nothing was held: until when that counts.
         self._dark: dict[tuple[Address, Address | int], float] = {}
-        self._unanswered: dict[Address, set[int]] = {}  # the vantages of those, in live traces
+        self._unanswered: dict[Address, set[int]] = {}  # the vantages of those
         # Of the prefixes that hold probes up: the last hop heard, by vantage and by flow, and
         # counted from each router.
         self._furthest: dict[int, dict[Address | int, int]] = {}
@@ -46,6 +46,10 @@ class Discovery:
         self._waiting: dict[Address, deque[Request]] = {}
         self._freed: dict[Address, None] = {}  # where any that waits may no longer have to
         self._answered: dict[Address, None] = {}  # where the first may not
+        self.scouts: list[Flow] = []  # for the dispatcher to send all the way
+        # By live traces' target: until when its scout is out, and until when its return counts.
+        self._scouting: dict[Address, float] = {}
+        self._scouted: dict[Address, float] = {}
         self._now = self._looked_at = self._swept_at = 0.0
 
     def holds(self, request: Request) -> bool:
@@ -53,18 +57,25 @@ class Discovery:
         flow, most = request.flow, self._most_beside(request)
         if most == math.inf or request in (sent := self._held_at(lane := self._lane(request))):
             return False
+        request.lane = lane
         if is_full := len(sent) >= most:
             self._waiting.setdefault(lane, deque()).append(request)
             self._furthest.setdefault(toward(flow), {})
+            self._scout(request, sent)
         else:
             sent.append(request)
         return is_full
 
     def release(self, request: Request) -> None:
         """It has been answered, or will not be sent."""
-        if request in (sent := self._sent.get(lane := self._lane(request), [])):
+        if request in (sent := self._sent.get(lane := getattr(request, "lane", b""), [])):
             sent.remove(request)
             self._answered[lane] = None
+        self._take_scout(request)
+
+    def is_crowded(self, flow: Flow) -> bool:
+        """Whether probes toward its target take turns."""
+        return toward(flow) in self._furthest
 
     def tick(self, now: float) -> list[Request]:
         self._now = now
@@ -79,7 +90,9 @@ class Discovery:
                 released.append(waiting.popleft())
                 if most < math.inf:
                     sent.append(released[-1])
-            if not waiting:
+            if waiting:
+                self._scout(waiting[0], sent)
+            else:
                 del self._waiting[address]
         if now > self._swept_at + LATE_S:
             self._sweep()
@@ -102,8 +115,8 @@ class Discovery:
         if not self._falls_short(request, last := self._last_before(request)):
             self._dark[_stretch(request.flow, last)] = self._now + DARK_S
             self._freed[self._lane(request)] = None
-            if request.flow.prefix == NO_PREFIX:
-                self._unanswered.setdefault(request.flow.target, set()).add(request.flow.vantage)
+            self._unanswered.setdefault(request.flow.target, set()).add(request.flow.vantage)
+        self._take_scout(request)
 
     def take_hop(self, flow: Flow, hop: int) -> None:
         """A Time Exceeded."""
@@ -114,19 +127,40 @@ class Discovery:
 
     def _lane(self, request: Request) -> bytes:
         """Names the probes that one router may hold together. A live trace goes hop by hop, so its
-        silences in one network need not hold up the traces that are in another."""
+        silences in one network need not hold up the traces that are in another. Unlisted addresses of
+        one network may all be the last hop's, which matters unless a scout has just got past."""
         if (flow := request.flow).prefix != NO_PREFIX or not flow.results:
             return flow.target
         if not (last := self._last_before(request)):
             return flow.target + flow.vantage.to_bytes(2)
-        router = last[0]
-        return flow.target + (router if self._outlook.is_listed(router) else router[:BLOCK_BYTES])
+        is_scouted = self._scouted.get(flow.target, 0.0) > self._now
+        is_own = self._outlook.is_listed(last[0]) or (
+            is_scouted and toward(flow) not in self._needed
+        )
+        return flow.target + (last[0] if is_own else last[0][:BLOCK_BYTES])
+
+    def _scout(self, request: Request, sent: list[Request]) -> None:
+        """If other traces hold it up, find out whether the address needs discovery at all."""
+        flow = request.flow
+        if len(request.lane) != len(flow.target) + BLOCK_BYTES or toward(flow) in self._needed:
+            return
+        is_due = self._scouting.get(flow.target, 0.0) <= self._now
+        if is_due and any(each.flow.vantage != flow.vantage for each in sent):
+            self._scouting[flow.target] = self._now + LATE_S
+            self.scouts.append(flow.again())
+
+    def _take_scout(self, request: Request) -> None:
+        if request.hop_limit == MAX_HOP_LIMIT and (target := request.flow.target) in self._scouting:
+            self._scouted[target] = self._now + DARK_S
+            self._freed |= {lane: None for lane in self._waiting if lane.startswith(target)}
 
     def _sweep(self) -> None:
         self._swept_at = self._now
         self._sent = {a: sent for a in self._sent if (sent := self._held_at(a))}
         self._dark = {stretch: at for stretch, at in self._dark.items() if at > self._now}
         self._unanswered = {a: self._unanswered[a] for a, _ in self._dark if a in self._unanswered}
+        self._scouted = {a: at for a, at in self._scouted.items() if at > self._now}
+        self._scouting = {a: at for a, at in self._scouting.items() if at + DARK_S > self._now}
         busy = {toward(each.flow) for sent in self._sent.values() for each in sent}
         self._furthest = {prefix: self._furthest[prefix] for prefix in busy & self._furthest.keys()}
 
@@ -142,14 +176,14 @@ class Discovery:
         return 1 if is_dear else self._most(flow, last and last[0])
 
     def _is_dark(self, flow: Flow, last: _Last) -> bool:
-        if flow.prefix == NO_PREFIX:
-            vantages = self._unanswered.get(flow.target, ())
-            if flow.vantage not in vantages and len(vantages) < DARK_VANTAGES:
-                return False
+        vantages = self._unanswered.get(flow.target, ())
+        if flow.vantage not in vantages and len(vantages) < DARK_VANTAGES:
+            return False
         return self._dark.get(_stretch(flow, last), 0.0) > self._now
 
     def _most(self, flow: Flow, router: Address | None = None) -> int:
-        return max(int(self._part * self._outlook.burst_toward(flow, router)), 1)
+        part = FIRST_PART if flow.prefix == NO_PREFIX else self._part  # a user waits for those
+        return max(int(part * self._outlook.burst_toward(flow, router)), 1)
 
     def _held_at(self, address: Address) -> list[Request]:
         sent = self._sent[address] = list(filter(self._may_be_held, self._sent.get(address, ())))

@@ -11,14 +11,14 @@ from hopfleet.core.blocklist import Blocklist
 from hopfleet.core.bookings import ALIAS, LIVE, Booking, Claim, Slots
 from hopfleet.core.findings import NO_PREFIX, Purpose
 from hopfleet.core.job import Job
-from hopfleet.core.probes import LATEST_SEND_S, Method, Outcome, Probe, Result
+from hopfleet.core.probes import LATEST_SEND_S, MAX_HOP_LIMIT, Method, Outcome, Probe, Result
 from hopfleet.core.tasks import Future, Tasks
 from hopfleet.planner.probing import AddressIds, Flow, Footprint
 from hopfleet.shard.attendance import Attendance
 from hopfleet.shard.booker import MOST_CLAIMS, Booker
 from hopfleet.shard.bounds import Bounds
 from hopfleet.shard.copies import Copies
-from hopfleet.shard.discovery import Discovery
+from hopfleet.shard.discovery import DISCOVERY_S, Discovery
 from hopfleet.shard.gauges import Gauges
 from hopfleet.shard.last_hops import TightLastHops
 from hopfleet.shard.lessor import Lessor
@@ -68,6 +68,7 @@ class Dispatcher:
         self._claimed: dict[int, Request] = {}
         self._leased: dict[int, Request] = {}
         self._copies, self._discovery = Copies(self, self._outlook), Discovery(self._outlook)
+        self.is_crowded = self._discovery.is_crowded
         self._witness = Witness(self.booker, self.gauges, self._outlook, self._discovery, now)
         self.attendance = Attendance(lessor, len(job.vantages), now)
         self._meanings = Meanings(self)
@@ -144,6 +145,9 @@ class Dispatcher:
             self.tasks.resolve(heapq.heappop(self._sleepers)[2], None)
         self._witness.tick(now)
         self._unclaimed += self._discovery.tick(now)
+        while self._discovery.scouts:
+            flow = self._discovery.scouts.pop()
+            self.probe(flow, MAX_HOP_LIMIT, (), ("live", MAX_HOP_LIMIT), DISCOVERY_S)
         for requests in self._witness.repeats, self._places.released:
             self._unclaimed += requests
             requests.clear()

@@ -5,7 +5,7 @@ from functools import partial
 from itertools import takewhile
 
 from hopfleet.core.addresses import text
-from hopfleet.core.bookings import TRACE_TIMEOUT_S
+from hopfleet.core.bookings import LONE_TRACE_S, TRACE_TIMEOUT_S
 from hopfleet.core.errors import HopfleetError
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Future
@@ -39,10 +39,10 @@ async def trace_live(
 
     Unless `look` is 0, so many hops that do not answer promptly are a provisional end.
     """
-    until = turns.prober.now + TRACE_TIMEOUT_S
+    since = turns.prober.now
     try:
         while True:
-            results = await _walk(turns, flow, until, look)
+            results = await _walk(turns, flow, since, look)
             if is_assumed(results[-1]):
                 return results
             look = 0
@@ -83,12 +83,15 @@ def _sent(result: Result | None) -> Result:
     return result
 
 
-async def _walk(turns: LiveTurns, flow: Flow, until: float, look: int) -> list[Result]:
+async def _walk(turns: LiveTurns, flow: Flow, since: float, look: int) -> list[Result]:
     asked: list[Future[Result | None]] = []
     retried: set[int] = set()
     witnesses: dict[int, Future[Result | None]] = {}  # by the last hop that had answered
     asked_at, began = 0.0, turns.prober.now
-    while (now := turns.prober.now) <= until:
+    timeout_s = min(LONE_TRACE_S, TRACE_TIMEOUT_S)
+    while (now := turns.prober.now) <= since + timeout_s:
+        if turns.prober.is_crowded(flow):
+            timeout_s = TRACE_TIMEOUT_S
         known = [_sent(each.value) for each in asked if each.done]
         answers = [each for each in known if each.responder]
         last = answers[-1].hop_limit if answers else 0
@@ -102,7 +105,12 @@ async def _walk(turns: LiveTurns, flow: Flow, until: float, look: int) -> list[R
             return _up_to_end(results, trace)
         goes_on = all(each.outcome is Outcome.TIME_EXCEEDED for each in answers)
         # Only a silence is looked past: a probe that is merely queued may be the last router's.
-        is_due = len(asked) == last or (last + 1 in retried and now > asked_at + PATIENCE_S)
+        is_due = (
+            last + 1 in retried
+            and now > asked_at + PATIENCE_S
+            and _are_quiet(asked[last + 1 :], now)
+        )
+        is_due |= len(asked) == last
         if look and goes_on and answers:
             if len(asked) < last + look:
                 is_due |= _are_quiet(asked[last:], now)

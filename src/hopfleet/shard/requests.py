@@ -20,6 +20,7 @@ class Request(Future[Result | None]):
         "footprint",
         "hop_limit",
         "is_twin",
+        "lane",
         "missed_at",
         "slot",
         "step",
@@ -37,6 +38,7 @@ class Request(Future[Result | None]):
     claim: int  # its latest
     trusted_way: bytes  # empty, unless that claim rests on a guess that had yet to fail there
     slot: float
+    lane: bytes  # see `shard.discovery`
     missed_at: float | None  # that on the calendar's clock, once its silence has been told
     is_twin: bool  # its flow had been asked at that hop before
 
