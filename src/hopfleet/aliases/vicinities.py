@@ -21,13 +21,14 @@ class Vicinities:
         self, columns: list[int], position: Position, near: Columns, is_mute_egress: bool
     ) -> int:
         """The address that names an identity's vicinity. `near` is from `Positions.near`."""
-        there = self._there(position, near[~np.isin(near, columns)])
-        if not there and is_mute_egress:
-            there = self._beside_egress(columns)
         for column in columns:
             self._follows.pop(column, None)
+        there, is_sure = self._there(position, near[~np.isin(near, columns)])
+        if not there and is_mute_egress:
+            there = self._beside_egress(columns)
         first = min([*columns, *map(self._first, there)])
-        self._follows |= {column: first for column in columns if column != first}
+        if is_sure:  # a few vantages agree by chance, and would chain all places together
+            self._follows |= {column: first for column in columns if column != first}
         return first
 
     def _first(self, column: int) -> int:
@@ -35,16 +36,15 @@ class Vicinities:
             column = self._follows[column]
         return column
 
-    def _there(self, position: Position, near: Columns) -> list[int]:
-        """The earliest of those that are surest to lie there."""
+    def _there(self, position: Position, near: Columns) -> tuple[list[int], bool]:
+        """The earliest of those that are likeliest to lie there, and whether that is sure."""
+        positions = self._positions
         if position.is_echoed:
-            near = self._positions.echoing_alike(position, near)
-        else:
-            near = near[~self._positions.are_echoed(near)]
-            votes = np.minimum(self._positions.votes(position, near), self._sure)
-            near = near[votes == votes.max(initial=0)]
-        earliest: list[int] = near[:COMPARED].tolist()
-        return earliest
+            return positions.echoing_alike(position, near)[:COMPARED].tolist(), True
+        near = near[~positions.are_echoed(near)]
+        votes = np.minimum(positions.votes(position, near), self._sure)
+        most = int(votes.max(initial=0))
+        return near[votes == most][:COMPARED].tolist(), most == self._sure
 
     def _beside_egress(self, columns: list[int]) -> list[int]:
         """A router's egresses follow the same addresses, whichever vantages see them."""

@@ -28,7 +28,7 @@ HOT_PART, SHORTEST_S = 0.25, 60.0  # a share is needed for this part of the hott
 # More than so many in one place, with nothing else in common, are a site with several routers.
 LODGERS_PER_SHARE = 48
 # A vicinity gets a share for every so many replies, so its time grows only with their logarithm.
-VICINITY_REPLIES = 20_000
+VICINITY_REPLIES = 10_000
 # A footprint names only so many. For each one that it names, so many others may answer instead.
 NAMED_PIECES, MOST_UNNAMED = 8, 2.0
 
