@@ -127,8 +127,8 @@ class Discovery:
 
     def _lane(self, request: Request) -> bytes:
         """Names the probes that one router may hold together. A live trace goes hop by hop, so its
-        silences in one network need not hold up the traces that are in another. Unlisted addresses of
-        one network may all be the last hop's, which matters unless a scout has just got past."""
+        silences in one network need not hold up the traces that are in another. Unlisted addresses
+        of one network may all be the last hop's, which matters unless a scout has just got past."""
         if (flow := request.flow).prefix != NO_PREFIX or not flow.results:
             return flow.target
         if not (last := self._last_before(request)):

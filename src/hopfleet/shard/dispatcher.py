@@ -60,6 +60,7 @@ class Dispatcher:
         self.forgone: set[tuple[int, int]] = set()
         self.counters: defaultdict[str, int] = defaultdict(int)  # of probes, by step
         self._notebook, self._outlook = notebook, Outlook(job, self.gauges, tight)
+        self.recall = self._outlook.recall
         self._places = Places(self, self.gauges, self._outlook)
         self.revise(job)
         self._ids = itertools.count((lessor.epoch % (1 << 20) << 8 | index) << 34)

@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Hashable
 from functools import cache
+from pathlib import Path
 
 import msgspec
 
@@ -26,10 +27,12 @@ from hopfleet.core.bookings import (
 from hopfleet.core.findings import NO_PREFIX, LimitKind, Purpose
 from hopfleet.core.job import Budget, Job
 from hopfleet.core.probes import ADDRESS_UNREACHABLE, Method, Outcome, Result
+from hopfleet.maps.reader import Map
 from hopfleet.planner.probing import Flow, Footprint
 from hopfleet.shard.gauges import NEAR_HOPS, Gauges
 from hopfleet.shard.last_hops import TightLastHops
 from hopfleet.shard.requests import Request, expired_from, spender, toward
+from hopfleet.shard.tight_ways import TightWays
 from hopfleet.topology.trace import distance, is_from_host
 
 FAIR = 0.1
@@ -54,7 +57,7 @@ class _Met(msgspec.Struct, gc=False):
 
 class Outlook:
     def __init__(self, job: Job, gauges: Gauges, tight: TightLastHops | None = None) -> None:
-        self._tight = tight
+        self._tight, self._tight_ways = tight, TightWays()
         self.diverted: dict[bytes, float] = {}  # origins, and until when
         self._gauges, self._origins = gauges, job.targets.asn.data
         # By router: the probes that went past it, those that it answered, and those that none did.
@@ -79,7 +82,15 @@ class Outlook:
         self._asked, self._surprises = set(), ({}, self._surprises[0])
         self._expired = (set(), self._expired[0])
 
+    def recall(self, job: Job, previous: Path | None) -> None:
+        if previous and self._tight_ways.routers and len(job.targets):
+            targets = job.targets.address
+            self._tight_ways.recall(
+                job, Map(previous), lambda n: self._origin(n, bytes(targets[n]))
+            )
+
     def revise(self, job: Job) -> None:
+        self._tight_ways.revise(job)
         self._listed = {a: router.budget for router in job.inventory for a in router.addresses}
         self.usual = job.settings.budget
         self._placed = [
@@ -186,6 +197,8 @@ class Outlook:
             flags |= BEYOND * tight.was_refused(flow.prefix)
             others = sum([c for a, c in footprint if a and not self._gauges.are_one(a, end)])
             precautions += ((end, others - 1),) if others < SURE else ()
+        if self._tight_ways.routers and sum([c for a, c in footprint if a]) < SURE:
+            precautions += self._tight_ways.charge(self.origin(flow), flow.vantage, hop)
         request.flags = request.flags & ~DEAR | flags & BEYOND
         if not self._gauges.has_dear_refusers:
             return precautions + footprint, flags
@@ -284,7 +297,9 @@ class Outlook:
     def count(self, request: Request, router: Address | None, is_refused: bool) -> None:
         """Take who answered, once no late error is likely any more."""
         if router and self._is_tight(router):
-            self._behind_tight.add(request.flow.prefix)
+            self._behind_tight.add((flow := request.flow).prefix)
+            if not request.flags & ALIAS:
+                self._tight_ways.take(router, self.origin(flow), flow.vantage, request.hop_limit)
         if _is_blind_and_far(request):
             met = self._met[self.origin(request.flow)]
             met.asked = min(met.asked + 1, RECENT_PROBES)
@@ -304,8 +319,11 @@ class Outlook:
         return not is_past and address not in self._listed
 
     def origin(self, flow: Flow) -> bytes:
-        origin = flow.prefix != NO_PREFIX and self._origins[flow.prefix]
-        return _as_name(origin) if origin else flow.target[:4]
+        return self._origin(flow.prefix, flow.target)
+
+    def _origin(self, prefix: int, target: Address) -> bytes:
+        origin = prefix != NO_PREFIX and self._origins[prefix]
+        return _as_name(origin) if origin else target[:4]
 
     def _sight(self, router: Address, flow: Flow, hop: int) -> tuple[Address, int, int]:
         return self._gauges.identities.get(router, router), flow.vantage, hop

@@ -89,6 +89,7 @@ class Shard:
         self._notebook = Notebook()
         tight = TightLastHops.of(job, previous)
         self.prober = prober = Dispatcher(job, index, self._lessor, self._notebook, now, tight)
+        prober.recall(job, previous)
         self._saving: dict[str, list[Row]] | None = None
         self._taken_at = self._noted_at = now  # the last batch, and the one before it
         self._counted: deque[tuple[float, int]] = deque()  # times, and the probes until then
