@@ -306,8 +306,15 @@ def test_no_router_is_left_with_a_host_that_was_merged_away():
             assert all(piece.whole is router for piece in router.hosted)
 
 
+def test_newcomers_in_a_tight_routers_block_fit_beside_its_slots():
+    counter = Counter(heard=[SLOW])
+    counter.book(claim(n, [(address(100 + n % 30), 1.0)], like=b"%d" % n) for n in range(40))
+    counter.run(10)
+    assert len(counter.slots) == 40 and most_excess(list(counter.slots.values()), 5) <= 1
+
+
 def test_the_newcomers_of_one_address_block_fit_beside_a_routers_own_slots():
-    counter = Counter()
+    counter = Counter(heard=HUB)
     counter.book(claim(n, [(address(100 + n % 30), 1.0)], like=b"%d" % n) for n in range(240))
     counter.run(10)
     assert len(counter.slots) == 240 and most_excess(list(counter.slots.values()), 30) <= 1
