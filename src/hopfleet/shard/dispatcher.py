@@ -19,6 +19,7 @@ from hopfleet.shard.booker import MOST_CLAIMS, Booker
 from hopfleet.shard.bounds import Bounds
 from hopfleet.shard.copies import Copies
 from hopfleet.shard.discovery import DISCOVERY_S, Discovery
+from hopfleet.shard.gateways import Gateways
 from hopfleet.shard.gauges import Gauges
 from hopfleet.shard.last_hops import TightLastHops
 from hopfleet.shard.lessor import Lessor
@@ -70,7 +71,10 @@ class Dispatcher:
         self._leased: dict[int, Request] = {}
         self._copies, self._discovery = Copies(self, self._outlook), Discovery(self._outlook)
         self.is_crowded = self._discovery.is_crowded
-        self._witness = Witness(self.booker, self.gauges, self._outlook, self._discovery, now)
+        gateways = Gateways(self, self._outlook, job.targets)
+        self._witness = Witness(
+            self.booker, self.gauges, self._outlook, self._discovery, now, gateways
+        )
         self.attendance = Attendance(lessor, len(job.vantages), now)
         self._meanings = Meanings(self)
         self._bounds = Bounds(self, len(job.vantages), len(job.targets))

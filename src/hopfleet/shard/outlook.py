@@ -2,10 +2,11 @@
 
 from collections import defaultdict
 from collections.abc import Hashable
-from functools import cache
+from functools import cache, cached_property
 from pathlib import Path
 
 import msgspec
+import numpy as np
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.blocklist import Blocklist
@@ -27,6 +28,7 @@ from hopfleet.core.bookings import (
 from hopfleet.core.findings import NO_PREFIX, LimitKind, Purpose
 from hopfleet.core.job import Budget, Job
 from hopfleet.core.probes import ADDRESS_UNREACHABLE, Method, Outcome, Result
+from hopfleet.maps.arrays import Array
 from hopfleet.maps.reader import Map
 from hopfleet.planner.probing import Flow, Footprint
 from hopfleet.shard.gauges import NEAR_HOPS, Gauges
@@ -41,6 +43,8 @@ EVEN = 0.5
 SURE = 0.85
 SLIGHT = 0.04
 RECENT_PROBES = 8
+LAN_BYTES = 8
+LANS_PER_TRIAL = 2_048  # or a large origin's alias probes would take many hours
 
 _ECHOES = frozenset({Method.ICMP, Method.TOO_BIG, Method.BIG_ECHO})
 _TIME_EXCEEDED, _ALIAS = Outcome.TIME_EXCEEDED, Purpose.ALIAS  # an enum is slow to ask
@@ -60,6 +64,7 @@ class Outlook:
         self._tight, self._tight_ways = tight, TightWays()
         self.diverted: dict[bytes, float] = {}  # origins, and until when
         self._gauges, self._origins = gauges, job.targets.asn.data
+        self._addresses = np.ascontiguousarray(job.targets.address)
         # By router: the probes that went past it, those that it answered, and those that none did.
         self._passed: defaultdict[Address, int] = defaultdict(int)
         self._refused: defaultdict[Address, int] = defaultdict(int)
@@ -162,6 +167,8 @@ class Outlook:
         if flags & ALIAS or self.is_router(flow.target):
             precautions = ((flow.target, -1.0),)
             flags |= ECHO if flow.method in _ECHOES else 0
+        if flags & ALIAS and (lans := self._lans_beside(flow.target)):
+            precautions += ((trial(lans), -1.0),)
         if flow.results and (last := self.last_before(request.flow, request.hop_limit)):
             doubt = 1 - sum([chance for address, chance in footprint if address])
             if any(a and self._gauges.are_one(a, last[0]) for a, _ in footprint):
@@ -220,6 +227,21 @@ class Outlook:
         if way in self._expired[0] or way in self._expired[1]:
             return False
         return not expired_from(request.flow, request.hop_limit)
+
+    def _lans_beside(self, address: Address) -> bytes | None:
+        """A name for all addresses on the LANs of an origin's targets that nothing has tied."""
+        if self._gauges.identities.get(address, address) != address or address in self._listed:
+            return None
+        lans, prefixes = self._lans
+        at = int(lans.searchsorted(lan := np.uint64(int.from_bytes(address[:LAN_BYTES]))))
+        if at == len(lans) or lans[at] != lan:
+            return None
+        return self._origin(int(prefixes[at]), address) + (at // LANS_PER_TRIAL).to_bytes(4)
+
+    @cached_property
+    def _lans(self) -> tuple[Array, Array]:
+        """The targets', in order, and a prefix of each."""
+        return np.unique(self._addresses.view(">u8")[:, 0].astype(np.uint64), return_index=True)
 
     def _is_tight(self, router: Address) -> bool:
         return self._listed.get(router, self.usual).rate < self.usual.rate

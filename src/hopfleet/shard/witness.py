@@ -11,6 +11,7 @@ from hopfleet.planner.probing import Flow
 from hopfleet.shard.agenda import Agenda
 from hopfleet.shard.booker import Booker
 from hopfleet.shard.discovery import DISCOVERY_S, Discovery
+from hopfleet.shard.gateways import Gateways
 from hopfleet.shard.gauges import Gauges
 from hopfleet.shard.misses import Misses
 from hopfleet.shard.outlook import SURE, Outlook
@@ -26,9 +27,15 @@ REST_S = 1.0  # after a flood, which may have used up the router's whole sliding
 
 class Witness:
     def __init__(
-        self, booker: Booker, gauges: Gauges, outlook: Outlook, discovery: Discovery, now: float
+        self,
+        booker: Booker,
+        gauges: Gauges,
+        outlook: Outlook,
+        discovery: Discovery,
+        now: float,
+        gateways: Gateways | None = None,
     ) -> None:
-        self._discovery = discovery
+        self._discovery, self._gateways = discovery, gateways
         self._booker, self._gauges, self._outlook = booker, gauges, outlook
         self._misses = Misses(booker, gauges, outlook)
         self.repeats = self._misses.twins  # for the dispatcher to take
@@ -72,11 +79,13 @@ class Witness:
             return
         is_hop = result.outcome is Outcome.TIME_EXCEEDED
         back = result.rtt_ms, result.reply_hop_limit * is_hop
-        self._tell(request, router, result.outcome is Outcome.UNREACHABLE, *back)
-        if result.outcome is Outcome.UNREACHABLE:
+        is_refused = result.outcome is Outcome.UNREACHABLE
+        payer = self._payer(flow, result, router) if is_refused else router
+        self._tell(request, payer, is_refused, *back)
+        if is_refused:
             self._outlook.take_refusal(flow, result)
             if result.code == ADDRESS_UNREACHABLE:
-                self._take_failure(flow, result)
+                self._take_failure(flow, result, payer)
         self._discovery.release(request)
         if not router:
             self._outlook.take_passage(request, is_answered=True)
@@ -98,8 +107,10 @@ class Witness:
         if router := spender(result, self._outlook.is_router(result.target)):
             self._answered_late.add(result.id)
             self._gauges.count(router, vantage)
+        if request and refused:
+            router = self._payer(request.flow, result, router)
         if request and result.code == ADDRESS_UNREACHABLE:
-            self._take_failure(request.flow, result)
+            self._take_failure(request.flow, result, router)
             self._outlook.take_refusal(
                 request.flow, structs.replace(result, outcome=Outcome.UNREACHABLE)
             )
@@ -129,9 +140,13 @@ class Witness:
         elif len(latest) > budget.burst:
             self._booker.halt(until=slot)
 
-    def _take_failure(self, flow: Flow, result: Result) -> None:
-        for _ in range(self._discovery.take_failure(flow, result, self._gauges.wait_s)):
-            self.take_copy(flow.vantage, result)
+    def _payer(self, flow: Flow, error: Result, sender: Address | None) -> Address | None:
+        return (self._gateways.behind(flow, error) if self._gateways else None) or sender
+
+    def _take_failure(self, flow: Flow, result: Result, router: Address | None) -> None:
+        slots = self._discovery.take_failure(flow, result, self._gauges.wait_s)
+        if router:
+            self._booker.answers += [(COPY, router, flow.vantage, False, 0.0, 0, 0)] * slots
 
     def _forget(self, result: Result) -> Request | None:
         """The request, if it went unanswered."""

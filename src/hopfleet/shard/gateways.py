@@ -1,0 +1,68 @@
+"""Errors from a target's own LAN, which may all be one router's.
+
+A router may hold the target's address in each prefix that it serves, or refuse from its address on
+each LAN. No two such errors have one sender. So a sample of an origin's is followed by a probe
+that expires at the same hop, and the others are charged as those turned out.
+"""
+
+from collections import Counter, defaultdict, deque
+from dataclasses import replace
+
+from hopfleet.core.addresses import Address
+from hopfleet.core.bookings import shadow
+from hopfleet.core.findings import NO_PREFIX, Purpose
+from hopfleet.core.job import Targets
+from hopfleet.core.probes import Outcome, Result
+from hopfleet.planner.probing import Flow, Prober
+from hopfleet.shard.outlook import LAN_BYTES, Outlook
+from hopfleet.topology.trace import distance
+
+# So many of an origin's errors go to a sample: at first, and once it has as many as it keeps.
+FIRST_STEP, LATER_STEP, KEPT_SAMPLES = 4, 64, 16
+SAMPLE_RANK = -1  # ahead of the probes that it makes safe
+
+
+class Gateways:
+    def __init__(self, prober: Prober, outlook: Outlook, targets: Targets) -> None:
+        self._prober, self._outlook, self._targets = prober, outlook, targets
+        self._errors: Counter[bytes] = Counter()  # by origin and kind, like the routers found
+        self._found: defaultdict[bytes, deque[Address | None]] = defaultdict(
+            lambda: deque(maxlen=KEPT_SAMPLES)
+        )
+        self._sampled: set[int] = set()  # prefixes
+
+    def behind(self, flow: Flow, error: Result) -> Address | None:
+        """The router to charge for an Unreachable, if that is not its sender."""
+        sender = error.responder
+        if flow.prefix == NO_PREFIX or not sender or sender[:LAN_BYTES] != flow.target[:LAN_BYTES]:
+            return None
+        if self._outlook.is_listed(sender):
+            return None
+        is_host = sender == flow.target
+        self._errors[kind := self._outlook.origin(flow) + bytes([is_host])] += 1
+        count = self._errors[kind]
+        is_due = not count % (FIRST_STEP if count <= FIRST_STEP * KEPT_SAMPLES else LATER_STEP)
+        if is_due and flow.purpose is not None and flow.prefix not in self._sampled:
+            self._sampled.add(flow.prefix)
+            self._prober.tasks.spawn(self._sample(kind, flow, error))
+        if found := self._found.get(kind):
+            return found[count % len(found)]
+        return None if is_host else shadow(kind, 0)
+
+    async def _sample(self, kind: bytes, flow: Flow, error: Result) -> None:
+        own = replace(flow, results={}, purpose=Purpose.LINK, rank=SAMPLE_RANK)
+        hops = [distance(error)]
+        if error.responder != flow.target:
+            hops.append(hops[0] - 1)  # it may have lowered the hop limit before it refused
+        elif self._targets.free_bits[flow.prefix]:
+            own.target = flow.target[:15] + bytes([flow.target[15] ^ self._other(flow.prefix)])
+        else:
+            return
+        for asked in [self._prober.probe(own, hop, (), ("gateway",)) for hop in hops if hop]:
+            if (result := await asked) and result.outcome is Outcome.TIME_EXCEEDED:
+                return self._found[kind].append(self._outlook.spender(own, result))
+        self._found[kind].append(None)
+
+    def _other(self, prefix: int) -> int:
+        """The bits to change for another address. ::1 must not become the routers' anycast."""
+        return (1 << min(int(self._targets.free_bits[prefix]), 8)) - 1

@@ -1,0 +1,40 @@
+"""A last hop whose Unreachables each come from another address, on its target's own LAN."""
+
+import pytest
+
+from hopfleet.core.probes import Outcome
+from hopfleet.lab.emulator import routers
+from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.lab.emulator.tables import Fate
+from hopfleet.lab.simulator import run
+from tests.budget.test_guesses import play
+from tests.budget.test_overruns import all_listed, overrun, tally
+
+GATEWAY = b"\xfe" * 8
+
+
+@pytest.mark.parametrize("fate", [Fate.ANSWERS, Fate.UNREACHABLE, Fate.LATE_UNREACHABLE])
+def test_they_are_charged_to_it(tmp_path, monkeypatch, fate):
+    drawing = all_listed(Drawing(4).sites("core a|b|c|d edge", 1, 2_000, [fate]))
+    network = drawing.set("core a b c d", rate=1_000, burst=100).set("edge", echoes=True).network()
+    [edge] = drawing.routers("edge")
+
+    class Gateway(routers.Routers):
+        def draft(self, vantage, method, target, *rest):
+            to = network.addresses_of(edge)[0] if target.endswith(GATEWAY) else target
+            answer = super().draft(vantage, method, to, *rest)
+            if not answer or answer.router not in (edge, routers.HOST):
+                return answer
+            if fate is Fate.ANSWERS and target in own:
+                answer = super().draft(vantage, method, to, *rest[:2], rest[2] + 1, rest[3])
+                answer.router, answer.need = edge, routers.UNREACHABLE_TOKEN
+            elif answer.outcome is not Outcome.TIME_EXCEEDED and target[:4] in site:
+                answer.responder = target[:8] + GATEWAY
+            return answer
+
+    own = {network.target(n) for n in range(2_000)}
+    site = {target[:4] for target in own}
+    monkeypatch.setattr(run, "Routers", Gateway)
+    played = play(network, network.job(), tmp_path, limit_s=60)
+    assert tally(drawing, played, "edge")["requests"] > 300
+    assert not overrun(drawing, played)
