@@ -16,11 +16,12 @@ def status_at(progress, now, state=PROBING):
 
 
 @pytest.mark.parametrize(
-    ("progress", "now"), [(0.5, 1200.0), (0.9999, 2800.0), (0.95, 9000.0), (0.8, 1030.0)]
+    ("progress", "now", "end"),
+    [(0.2, 1200.0, None), (0.5, 1180.0, 1400), (0.9999, 2800.0, None), (0.8, 1036.0, 1050)],
 )
-def test_no_end_is_promised_by_a_rounds_own_pace(progress, now):
+def test_a_first_rounds_end_is_by_its_pace_while_that_tells(progress, now, end):
     status = status_at(progress, now)
-    assert status.expected_end is None
+    assert status.expected_end == pytest.approx(end)
     assert "100%" not in "".join(render.status(FleetStatus(time=now, round=status)))
 
 
@@ -43,7 +44,7 @@ def test_a_round_is_expected_to_take_as_long_as_the_last_while_it_is_like_that(t
         Sketch().build(tmp_path).manifest, started=0, finished=500, targets=200, partial=False
     )
     assert end(0.01, 1005.0) == end(0.5, 1100.0) == end(0.99, 1490.0) == 1500.0
-    assert end(0.5, 1400.0) is None
+    assert end(0.3, 1405.0) == pytest.approx(2500)
     assert end(0.01, 1005.0, targets=20) is end(0.01, 1005.0, partial=True) is None
     assert end(0.99, 1510.0) is None
 
@@ -65,7 +66,7 @@ def test_the_end_moves_by_as_much_as_a_round_is_behind_the_last_ones_course(tmp_
     assert end(1000, 1050.0) == end(2000, 1100.0) == end(2030, 1450.0) == 1500.0
     assert end(1000, 1250.0) == pytest.approx(1700, abs=5)
     assert end(1600, 1040.0) == pytest.approx(1460, abs=5)
-    assert end(2000, 1600.0) is None
+    assert end(2000, 1600.0) == pytest.approx(1683, abs=5)  # by its own pace
 
 
 def test_a_dry_run_leaves_out_the_last_rounds_pause(tmp_path):
@@ -90,6 +91,6 @@ def test_progress_that_stands_still_says_why():
     assert status_from([shard(0.5)], 1200.0, tallies=tallies).remark == "redoing some work"
 
 
-@pytest.mark.xfail(reason="known issue: A first round has no expected end")
-def test_a_first_round_that_is_well_under_way_has_an_expected_end():
-    assert status_at(0.7, 2000.0).expected_end
+def test_one_shard_that_lags_does_not_decide_the_end():
+    status = status_from([shard(0.3), shard(0.7, number=1)], 1180.0)
+    assert status.expected_end == pytest.approx(1400)

@@ -74,8 +74,8 @@ def test_workers_of_one_phase_never_serve_another(tmp_path):
 
 def test_status_says_how_late_a_round_is_and_why():
     shards = [shard(0.5, load("a", 20), load("b", 4, 70, rate=10.0))]
-    status = status_from([*shards, shard(0.7, load("a", 15), number=1)], now=1200.0)
-    assert (status.expected_end, status.late_s) == (None, 100.0)
+    status = status_from([*shards, shard(0.7, load("a", 15), number=1)], now=1216.0)
+    assert (status.expected_end, status.late_s) == pytest.approx((1400.0, 100.0))
     assert [(each.identity, each.replies_per_s) for each in status.hottest] == [("b", 4), ("a", 35)]
     assert status.counters == {"late": 2}
     assert "by 0:01:40, held up by b" in "".join(render.status(FleetStatus(time=1, round=status)))

@@ -9,7 +9,7 @@ from hopfleet.core.reports import ShardStatus
 from hopfleet.maps.manifest import Manifest
 
 CHECKS = 0.1  # of a round, come after its shards have mapped all their targets
-MIN_PROGRESS = 0.25  # below this, the pace so far says little about the end
+MIN_PROGRESS, MAX_PROGRESS = 0.25, 0.88  # outside these, the pace so far says little of the end
 SETBACK = 0.01  # in a shard's progress, as after a takeover or a route change
 ABOUT = 0.03  # by which the probes of two like rounds differ
 UNLIKE = 2.0  # a factor in size or pace, from which on the last round is no guide
@@ -32,26 +32,26 @@ def remark(round: Round, tallies: Mapping[int, Tally], shards: Sequence[ShardSta
     return None
 
 
-def least_length(round: Round, tallies: Mapping[int, Tally], now: float) -> float | None:
-    """The slowest shard decides. It does its quick work first, so its pace gives only a bound."""
-    slowest = _slowest(round, tallies)
-    if slowest < MIN_PROGRESS or any(tally.passes > 1 for tally in tallies.values()):
-        return None
-    return (now - round.started) / slowest
-
-
 def expected_end(
     round: Round, tallies: Mapping[int, Tally], last: Manifest | None, now: float
 ) -> float | None:
-    """By the course of the last round, while this one is like it. Any other would be a guess."""
+    """By the course of the last round while this one is like it, or else by its own pace."""
     targets, taken_s = sum(tally.targets for tally in tallies.values()), now - round.started
-    if not last or last.partial or not _are_alike(targets, last.targets):
-        return None
-    at_s = _place_in(last, sum(tally.probes for tally in tallies.values()), taken_s)
-    expected_s = taken_s + last.working_s - at_s
-    is_alike = at_s < last.working_s and _are_alike(expected_s, last.working_s)
-    is_possible = expected_s >= (least_length(round, tallies, now) or 0)
-    return round.started + expected_s if is_alike and is_possible else None
+    length_s = _length_by_pace(round, tallies, taken_s)
+    if last and not last.partial and _are_alike(targets, last.targets):
+        at_s = _place_in(last, sum(tally.probes for tally in tallies.values()), taken_s)
+        expected_s = taken_s + last.working_s - at_s
+        is_alike = at_s < last.working_s and _are_alike(expected_s, last.working_s)
+        if is_alike and (length_s or 0) < UNLIKE * expected_s:
+            return round.started + expected_s
+    return round.started + length_s if length_s else None
+
+
+def _length_by_pace(round: Round, tallies: Mapping[int, Tally], taken_s: float) -> float | None:
+    """That of all shards, since they hand work over. It says nothing of the last checks."""
+    done = progress(round, tallies)
+    is_steady = all(tally.passes <= 1 for tally in tallies.values())
+    return taken_s / done if is_steady and MIN_PROGRESS <= done <= MAX_PROGRESS else None
 
 
 def _place_in(last: Manifest, probes: int, taken_s: float) -> float:
@@ -61,11 +61,6 @@ def _place_in(last: Manifest, probes: int, taken_s: float) -> float:
     share, shares = probes / max(last.probes, 1), np.linspace(0, 1, 1 + len(last.course))
     bounds = min(share - ABOUT, shares[-2]), share + ABOUT
     return float(np.clip(taken_s, *np.interp(bounds, shares, (0, *last.course))))
-
-
-def _slowest(round: Round, tallies: Mapping[int, Tally]) -> float:
-    shards = (tallies.get(shard, Tally(targets=1)) for shard in range(round.shards))
-    return min((tally.progress for tally in shards if tally.targets), default=0.0)
 
 
 def _are_alike(a: float, b: float) -> bool:

@@ -99,7 +99,7 @@ def _round(round: RoundStatus) -> Iterator[tuple[str, str]]:
         yield "probes", f"{round.probes:,}; {round.probes_per_s:,.0f} a second"
         yield "deferred", f"{round.waiting:,} probes wait for budget"
     if round.expected_end:
-        yield "expected end", _moment(round.expected_end)
+        yield "expected end", f"about {_moment(round.expected_end)}"
     if round.late_s:
         held = sorted((each for each in round.hottest if each.waiting), key=lambda r: -r.waiting)
         names = ", ".join(each.name or each.identity for each in held[:3])

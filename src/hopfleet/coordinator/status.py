@@ -220,14 +220,13 @@ def round_status(
         phase = "paused" if state.paused else "probing"
         progress = pace.progress(round, by_shard)
     end = pace.expected_end(round, by_shard, state.manifest, now) if phase == "probing" else None
-    latest = end or max(now, round.started + (pace.least_length(round, by_shard, now) or 0))
     due = state.next_start(every_s)
     return RoundStatus(
         number=round.number,
         phase=phase,
         started=round.started,
         expected_end=end,
-        late_s=max(0.0, latest - due) if due else 0.0,
+        late_s=max(0.0, (end or now) - due) if due else 0.0,
         progress=progress,
         remark=pace.remark(round, by_shard, shards) if phase == "probing" else None,
         targets=sum(tally.targets for tally in done),

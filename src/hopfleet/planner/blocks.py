@@ -5,7 +5,7 @@ last hops then tell the origins apart.
 """
 
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sized
 from itertools import compress, pairwise
 
 import numpy as np
@@ -27,30 +27,30 @@ BLOCK_COST = 60
 SMALLEST_SLICE = 10_000  # prefixes; each slice of an origin needs trees of its own
 
 
+def cost_of(block: Sized) -> int:
+    return len(block) + BLOCK_COST
+
+
 def blocks_of(job: Job, shard: int) -> list[Prefixes]:
     """One shard's blocks, largest first: a large one may hold the round up.
 
     Origins are dealt out by size, so shards get a like mix, and a wrong cost matters little.
     """
     shards, asn = job.settings.shards, job.targets.asn
-
-    def cost(block: Prefixes) -> int:
-        return len(block) + BLOCK_COST
-
     blocks = list(_blocks(job.targets))
-    most = max(sum(map(cost, blocks)) / shards, 2 * SMALLEST_SLICE)
+    most = max(sum(map(cost_of, blocks)) / shards, 2 * SMALLEST_SLICE)
     origins = (block for block in blocks if asn[block[0]])
     lots = [[each] for k in origins for each in np.array_split(k, math.ceil(len(k) / most))]
     # Neighbours without an origin stay together, as they may turn out to have one.
     others = [block for block in blocks if not asn[block[0]]]
-    costs = np.array([*map(cost, others)])
+    costs = np.array([*map(cost_of, others)])
     runs = ((np.cumsum(costs) - costs / 2) / max(costs.sum(), 1) * shards).astype(int)
     lots += [list(compress(others, runs == run)) for run in np.unique(runs)]
 
     loads, own = [0] * shards, []
-    for lot in sorted(lots, key=lambda lot: -sum(map(cost, lot))):
+    for lot in sorted(lots, key=lambda lot: -sum(map(cost_of, lot))):
         lightest = loads.index(min(loads))
-        loads[lightest] += sum(map(cost, lot))
+        loads[lightest] += sum(map(cost_of, lot))
         own += lot * (lightest == shard)
     return sorted(own, key=len, reverse=True)
 

@@ -5,7 +5,7 @@ So a block has one owner across any crash: whom the last saved offer names.
 """
 
 from collections import deque
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from hopfleet.core.job import Job
@@ -59,6 +59,9 @@ class Backlog:
 
     def __len__(self) -> int:
         return len(self._waiting)
+
+    def __iter__(self) -> Iterator[list[int]]:
+        return iter(self._waiting)
 
     def popleft(self) -> list[int]:
         """The next one to begin."""

@@ -9,6 +9,7 @@ from hopfleet.core.findings import Findings
 from hopfleet.core.job import Job
 from hopfleet.core.tasks import Group, Turnstile
 from hopfleet.planner import constants
+from hopfleet.planner.blocks import cost_of
 from hopfleet.planner.census import Census
 from hopfleet.planner.last_map import LastMap
 from hopfleet.planner.mapping.absentees import Absentees
@@ -43,7 +44,9 @@ class Mapper:
         self.leads = crew.leads
         self.absentees = Absentees(tracer, crew.spanning, crew.spines, saved, outdate)
         self._targets, self._replaces = targets, replaces
-        self._count = self._sorted = self._done = 0  # blocks
+        self._count = 0  # blocks
+        self._begun = self._sorted = self._done = 0  # their costs
+        self._queues: list[Iterable[list[int]]] = []  # of those that have not begun
         self._blocks = Group(tracer.tasks)
         self._open = Turnstile(tracer.tasks, tracer.at_once)  # their trees fill the memory
 
@@ -74,12 +77,14 @@ class Mapper:
         then: Callable[[list[int]], None],
         ranks: Iterator[int],
     ) -> None:
+        self._queues.append(blocks)
         while waiting := len(blocks):
             await self._open.enter(rank := next(ranks))
             self._count -= waiting - len(blocks)  # which were handed over meanwhile
             if not blocks:
                 return self._open.leave()
-            self._blocks.start(self._map(blocks.popleft(), rank, then))
+            self._begun += cost_of(block := blocks.popleft())
+            self._blocks.start(self._map(block, rank, then))
 
     async def finish(self) -> None:
         await self._blocks.finish()
@@ -88,7 +93,8 @@ class Mapper:
     def progress(self) -> float:
         """The census, the spanning and the search each take about a third of the probes."""
         ended = min(self.census.ended / max(self._targets, 1), 1)  # it may have other targets too
-        return (ended + (self._sorted + self._done) / max(self._count, 1)) / 3
+        cost = self._begun + sum(cost_of(block) for queue in self._queues for block in queue)
+        return (ended + (self._sorted + self._done) / max(cost, 1)) / 3
 
     async def _map(self, prefixes: list[int], rank: int, then: Callable[[list[int]], None]) -> None:
         # A wrong path is wrong for every prefix of its tree, so large blocks bear less doubt.
@@ -97,10 +103,10 @@ class Mapper:
         destination = Destination(rank + Stage.SPAN * self.tracer.at_once, doubt, self._replaces)
         origin = Origin(self._crew, prefixes, destination)
         await origin.sort()
-        self._sorted += 1
+        self._sorted += cost_of(prefixes)
         await origin.place()
         then(prefixes)
-        self._done += 1
+        self._done += cost_of(prefixes)
         for route in origin.routes:
             self.absentees.note(route)
         origin.routes.clear()  # they refer back to it, and a shard collects no cycles
