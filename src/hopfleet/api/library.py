@@ -1,10 +1,11 @@
 """Published maps by version, and the threads that answer questions about them."""
 
 import asyncio
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Hashable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
-from functools import lru_cache
+from functools import lru_cache, partial
 from pathlib import Path
 from typing import Generic, NamedTuple, TypeVar, cast
 
@@ -74,7 +75,7 @@ class Library:
         self._quick = Lane(threads=3, max_waiting=1024)
         self._slow = Lane(threads=1, max_waiting=16)
         self._backend = backend
-        self._load = lru_cache(OPEN_MAPS)(Map)
+        self._load = lru_cache(OPEN_MAPS)(partial(Map, lazy=True))
         self._kept = lru_cache(KEPT_ANSWERS)(self._work_out)
         self._versions, self._latest = SharedLookup(backend.versions), SharedLookup(backend.latest)
 
@@ -135,10 +136,21 @@ class Library:
         await self._quick.run(lambda: check_files(directory, [name]))
 
     async def ask(self, question: Callable[..., T], version: int, *arguments: object) -> T:
-        """`question(map, *arguments)`, for one that takes milliseconds."""
+        """`question(map, *arguments)`, for one that takes milliseconds. Each block that it reads
+        is checked after it was asked, so a burst shares its checks."""
+        asked_at = time.monotonic()
+
+        def look_up(directory: Path) -> T:
+            while True:
+                if not (map_ := self._load(directory)).files.have_changed():
+                    map_.files.forget_checks(before=asked_at)
+                    answer = question(map_, *arguments)
+                    if not map_.files.have_changed():
+                        return answer
+                self._load.cache_clear()
+
         async with self.open_map(version) as directory:
-            answer = await self._quick.run(lambda: self._work_out(question, [directory], arguments))
-        return cast(T, answer)
+            return await self._quick.run(partial(look_up, directory))
 
     async def study(
         self, question: Callable[..., T], versions: Sequence[int], *arguments: Hashable
@@ -169,14 +181,12 @@ class Library:
     def _work_out(
         self, question: Callable[..., object], maps: Sequence[Path], arguments: Sequence[object]
     ) -> object:
-        """A map that was written to since it was checked is opened, and checked, again."""
-        while True:
-            opened = list(map(self._load, maps))
-            if not any(each.files.have_changed() for each in opened):
-                answer = question(*opened, *arguments)
-                if not any(each.files.have_changed() for each in opened):
-                    return answer
-            self._load.cache_clear()
+        """The maps are checked whole, both when they are opened and after the work."""
+        opened = list(map(Map, maps))
+        answer = question(*opened, *arguments)
+        for each in opened:
+            each.files.check_again()
+        return answer
 
     def close(self) -> None:
         self._quick.close()

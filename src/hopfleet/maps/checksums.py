@@ -18,7 +18,6 @@ from hopfleet.maps.arrays import Array
 CHECKSUMS = "checksums.msgpack"
 BLOCK = 1 << 16  # bytes
 FEW_ROWS = 100_000  # for more, it is quicker to check their whole column
-CHECKING_SHARE = 0.05  # of its time, at most, that a reader spends on checking open files again
 
 
 class Damaged(InputError):
@@ -72,7 +71,7 @@ class MapFiles:
     def __init__(self, directory: Path, checksum: int | None) -> None:
         self._directory = directory
         self._opened: dict[MappedFile, tuple[int, ...]] = {}
-        self._trusted_until = 0.0
+        self._checks_began = time.monotonic()
         self.listed: dict[str, _Sums] = {}
         if checksum is not None:
             content = (path := directory / CHECKSUMS).read_bytes()
@@ -86,16 +85,22 @@ class MapFiles:
         return file
 
     def have_changed(self) -> bool:
-        """Since they were opened. A mapped file shows what is written into it, unchecked, and also
-        what decays on the disk, which changes no stamp."""
-        if any(stamp(file.path) != before for file, before in self._opened.items()):
-            return True
-        if time.monotonic() > self._trusted_until:
-            began = time.thread_time()
-            if not all(file.is_sound() for file in self._opened):
-                return True
-            self._trusted_until = time.monotonic() + (time.thread_time() - began) / CHECKING_SHARE
-        return False
+        """Since they were opened. A mapped file shows what is written into it, unchecked."""
+        return any(stamp(file.path) != before for file, before in self._opened.items())
+
+    def forget_checks(self, before: float) -> None:
+        """Those from before that time. Decay on the disk changes no stamp."""
+        if self._checks_began < before:
+            now = time.monotonic()
+            for file in self._opened:
+                file.forget_checks()
+            self._checks_began = now
+
+    def check_again(self) -> None:
+        """All of each open file."""
+        for file in self._opened:
+            file.forget_checks()
+            file.check()
 
     def check(self, name: str, file: IO[bytes]) -> None:
         """Read it to its end."""
@@ -138,11 +143,8 @@ class MappedFile:
             self.unchecked[block] = False
         return bool(fresh)
 
-    def is_sound(self) -> bool:
-        """Now, whatever was checked before."""
-        is_sound = all(map(self._matches, range(len(self._expected))))
-        self.content.madvise(mmap.MADV_DONTNEED)
-        return is_sound
+    def forget_checks(self) -> None:
+        self.unchecked[: len(self._expected)] = True
 
     def _matches(self, block: int) -> bool:
         content = memoryview(self.content)[block * BLOCK : (block + 1) * BLOCK]
