@@ -1,7 +1,6 @@
 import asyncio
 import base64
 import json
-import math
 import re
 import shutil
 import threading
@@ -21,6 +20,7 @@ from hopfleet.api.history import MAX_SAMPLES, Recorder
 from hopfleet.api.library import Lane, SharedLookup
 from hopfleet.client import Client
 from hopfleet.core.errors import HopfleetError, InputError
+from hopfleet.events.render import since_mapped
 from hopfleet.maps import checksums
 from hopfleet.maps.manifest import read_manifest, write_manifest
 from hopfleet.net import Unavailable
@@ -239,29 +239,23 @@ def test_a_users_compressed_file_is_not_sent_for_the_maps(serve, maps, tmp_path)
 
 
 @pytest.mark.parametrize(
-    ("name", "route", "share"),
+    ("name", "route"),
     [
-        ("index/prefixes.arrow", "unfinished", math.inf),
-        ("links.parquet", "files/links.parquet", math.inf),
-        pytest.param(
-            "index/prefixes.arrow",
-            "unfinished",
-            1e-9,
-            marks=pytest.mark.xfail(reason="known issue: Decay between two checks"),
-        ),
+        ("index/prefixes.arrow", "unfinished"),
+        ("index/prefixes.arrow", "watched"),
+        ("links.parquet", "files/links.parquet"),
     ],
 )
 def test_a_map_that_decays_while_it_is_served_is_refused(
-    serve, maps, tmp_path, monkeypatch, name, route, share
+    serve, maps, tmp_path, monkeypatch, name, route
 ):
     monkeypatch.setattr(checksums, "stamp", lambda path: ())
-    monkeypatch.setattr(checksums, "CHECKING_SHARE", share)
     url = serve(SavedMaps([copy := shutil.copytree(maps[1], tmp_path / "map")]))
-    assert fetch(url, f"/v1/maps/2/{route}").status == 200
+    assert fetch(url, f"/v1/maps/2/{route}?limit=1").status == 200
     with (copy / name).open("r+b") as file:
         file.seek(100)
         file.write(b"rot")
-    assert fetch(url, f"/v1/maps/2/{route}").status == 503
+    assert fetch(url, f"/v1/maps/2/{route}?limit=2").status == 503
 
 
 def test_a_burst_shares_its_lookups_but_none_that_began_before_it():
@@ -280,3 +274,14 @@ def test_a_burst_shares_its_lookups_but_none_that_began_before_it():
 
     reads = []
     assert asyncio.run(bursts()) == ({0}, {1})
+
+
+@pytest.mark.parametrize("has_leader", [True, False])
+def test_a_path_says_when_it_cannot_tell_its_events(url, fleet, has_leader):
+    async def refuse(query):
+        raise HopfleetError("no leader")
+
+    fleet.events = fleet.events if has_leader else refuse
+    route = Client(url).path("v0", prefix(0))
+    assert route.events_unknown != has_leader
+    assert ("cannot tell" in "".join(since_mapped(route))) != has_leader

@@ -2,8 +2,10 @@
 
 import subprocess
 import sys
+from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from hopfleet.api.backend import SavedMaps
 from hopfleet.client import Client
@@ -11,6 +13,7 @@ from hopfleet.core import addresses
 from hopfleet.core.events import Kind
 from hopfleet.core.findings import Ending
 from hopfleet.core.probes import Method, Outcome, Result
+from hopfleet.shard.live import _assuming_silence
 from tests.support.events import change
 from tests.support.maps import Sketch, ip, prefix
 
@@ -66,6 +69,29 @@ def test_it_looks_as_far_as_the_mapped_path_needs(url, fleet, credentials):
         ("v0", "2001:db8:1::1", 0),
         ("v0", "2001:db8:f00::1", 2),
     ]
+
+
+@pytest.mark.parametrize(
+    ("prompt", "target", "is_provisional"),
+    [(4, prefix(1), True), (2, prefix(1), False), (2, "2001:db8:f00::/48", False)],
+)
+def test_an_early_end_stands_only_where_the_map_bears_it_out(
+    url, fleet, credentials, prompt, target, is_provisional
+):
+    async def trace(vantage, target, look):
+        results = await thorough(vantage, target, look)
+        flow = SimpleNamespace(method=Method.UDP, target=target, number=0)
+        return _assuming_silence(flow, results[:prompt], prompt + look) if look else results
+
+    answering(fleet, 1, 2, 7, 8)
+    thorough, fleet.trace = fleet.trace, trace
+    found = Client(url, credentials).trace("v0", target)
+    assert (found.last_hop, found.provisional) == (ip(8), is_provisional)
+
+
+def test_an_event_has_pairs_after_its_map_is_pruned(url, fleet):
+    fleet.report(replace(change(1, near=ip(2), far=ip(7)), map=77))
+    assert ("v0", prefix(1)) in Client(url).event_pairs(1)
 
 
 def test_the_command_takes_patterns_files_routers_and_events(url, fleet, credentials, tmp_path):

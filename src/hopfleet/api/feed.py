@@ -12,7 +12,8 @@ from hopfleet.core.events import Event
 from hopfleet.events.log import MAX_KEPT, Page, Query
 from hopfleet.events.reading import sequel
 
-FRESH_S = 0.5  # also the longest that a path waits for the copy
+FRESH_S = 0.5
+PATIENCE_S = 3.0  # the longest that a path waits for the copy
 ASK_S = 10.0
 STALE_S = 15.0  # outlasts a change of leader
 MAX_WAITING = 256
@@ -38,6 +39,15 @@ class Feed:
         if not self._asking.done():
             await asyncio.wait([self._asking], timeout=max(self._asked_at + FRESH_S - now, 0))
         return list(self._events)
+
+    async def latest(self) -> tuple[list[Event], bool]:
+        """The same, and whether the leader has just confirmed that there are no more."""
+        oldest = time.monotonic() - FRESH_S
+        await self.known()
+        if self._asking and self._answered_at < oldest:
+            left_s = max(self._asked_at + PATIENCE_S - time.monotonic(), 0)
+            await asyncio.wait([self._asking], timeout=left_s)
+        return list(self._events), self._answered_at >= oldest
 
     async def page(self, query: Query) -> Page:
         """From the leader itself. Whoever sees an event there will look for it on a path next."""

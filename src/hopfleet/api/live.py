@@ -1,5 +1,6 @@
 """A live trace as the API's answer: where it aims, what it met, and how that differs from a map."""
 
+from collections.abc import Sequence
 from functools import partial
 from itertools import groupby
 from typing import NamedTuple
@@ -30,6 +31,12 @@ class Aim(NamedTuple):
     target: addresses.Address
     look: int = LOOK
     route: DetailedRoute | None = None
+
+    @property
+    def dark_ends(self) -> Sequence[str]:
+        """The addresses past which the round, which looked far and long, met only silence."""
+        route = self.route
+        return route.hops[-1].addresses if route and route.hops and route.ending == "dark" else ()
 
 
 def aim(map_: Map | None, vantage: str, wanted: Prefix) -> Aim:

@@ -56,6 +56,7 @@ from hopfleet.maps.reader import Map
 MAX_DOWNLOAD_S = 3600.0  # or a stalled reader would keep its map from being pruned for good
 
 ARROW, JSON_LINES = "application/vnd.apache.arrow.stream", "application/jsonl"
+FEW_PAIRS = 100  # whose paths are not worth a check of the whole map
 _MAP = "/v1/maps/{version:latest|[0-9]{1,12}|[0-9a-f]{32}}"
 
 Limit: TypeAlias = Annotated[int, Meta(ge=0, le=MAX_ROWS, description="The most rows in a list.")]
@@ -156,10 +157,12 @@ async def path(
     explain: Annotated[bool, Meta(description="Add the replies behind each hop.")] = False,
 ) -> DetailedRoute:
     """The path from a vantage to the longest target that covers an address."""
-    events = await call.feed.known()
+    events, are_all = await call.feed.latest()
 
     def question(map_: Map) -> DetailedRoute:
-        return with_events(map_, detailed_route(map_, vantage, target, explain), events)
+        found = detailed_route(map_, vantage, target, explain)
+        found.events_unknown = not are_all
+        return with_events(map_, found, events)
 
     return await call.ask(question)
 
@@ -176,6 +179,8 @@ async def paths(
             return _arrow(path_table(map_, Pairs(*ids)))
         return web.Response(body=b"".join(json_lines(map_, *ids)), content_type=JSON_LINES)
 
+    if len(body.pairs) <= FEW_PAIRS:
+        return await call.ask(question)
     return await call.library.work_through(question, [await call.version()])
 
 

@@ -10,7 +10,7 @@ from msgspec import Meta
 from hopfleet.api import answers, event_routes, live
 from hopfleet.api.calls import CALLER, Call, Routes
 from hopfleet.core import addresses
-from hopfleet.core.errors import InputError
+from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.events.touching import touched_pairs
 from hopfleet.inputs.fields import parse_prefix
 from hopfleet.inputs.targets import UNROUTABLE
@@ -42,8 +42,15 @@ async def trace(call: Call, body: answers.TraceRequest) -> answers.LiveTrace:
         text = addresses.text(aim.target)
         raise InputError(f"{text} is local or multicast, so no path leads to it")
     log.info("%s traces from %r to %s", call.request[CALLER], body.vantage, wanted)
-    results = await call.backend.trace(body.vantage, aim.target, 0 if body.thorough else aim.look)
-    found = live.live_trace(body.vantage, aim.target, results)
+
+    async def traced(look: int) -> answers.LiveTrace:
+        results = await call.backend.trace(body.vantage, aim.target, look)
+        return live.live_trace(body.vantage, aim.target, results)
+
+    found = await traced(0 if body.thorough else aim.look)
+    if found.provisional and found.last_hop not in aim.dark_ends:
+        with suppress(HopfleetError):  # then it stays provisional, and says so
+            found = await traced(0)
     return await library.ask(live.beside_map, version, found, aim.route) if version else found
 
 
@@ -56,7 +63,8 @@ async def pairs_across(call: Call, router: str, far: str = "", limit: Wanted = 2
 
 @route("/v1/events/{id:[0-9]{1,12}}/pairs")
 async def pairs_touched(call: Call, limit: Wanted = 20) -> list[Pair]:
-    """Some of the pairs that an event touches, by the map that it is a change from."""
+    """Some of the pairs that an event touches, by its map or, once that is pruned, the latest."""
     event = await event_routes.event(call)
-    version = await call.version(str(event.map or "latest"))
+    is_kept = event.map in await call.library.versions()
+    version = await call.version(str(event.map) if is_kept else "latest")
     return await call.library.work_through(lambda it: touched_pairs(it, event, limit), [version])

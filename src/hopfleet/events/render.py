@@ -48,6 +48,8 @@ def since_mapped(route: DetailedRoute) -> Iterator[str]:
         yield "Events that have touched this path since its round began:"
     for event in route.events:
         yield from line(event)
+    if route.events_unknown:
+        yield "No leader answers, so the fleet cannot tell which events have touched this path."
 
 
 def in_full(event: Event) -> Iterator[str]:

@@ -107,6 +107,7 @@ class DetailedRoute(msgspec.Struct):
     events: list[Event] = []  # that have touched it since its round began; no part of the map
     map: int = 0
     partial: bool = False
+    events_unknown: bool = False  # no leader has answered, so `events` may lack some
 
 
 class Link(msgspec.Struct):

@@ -43,7 +43,9 @@ def counted(number: int, one: str, many: str = "") -> str:
 
 
 def source(version: int, is_partial: bool) -> str:
-    return f"from map {version}" + f", {words.PARTIAL}" * is_partial
+    """An earlier release's API gives 0."""
+    name = f"map {version}" if version else "a map that the fleet does not name"
+    return f"from {name}" + f", {words.PARTIAL}" * is_partial
 
 
 def _evidence(hop: answers.Hop | answers.DetailedHop) -> str:
