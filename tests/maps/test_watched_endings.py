@@ -132,3 +132,16 @@ def test_a_vantage_whose_probes_are_dropped_was_not_refused(tmp_path):
     assert watched(map_).paths[0].ending == "inconclusive"
     heading = next(render.detailed_route(detailed_route(map_, "v1", prefix(0)), False))
     assert "from another vantage" in heading
+
+
+@pytest.mark.parametrize("code", [0, 1])
+@pytest.mark.parametrize(("host", "ending"), [(1, ("unreachable", False)), (77, ("reached", True))])
+def test_a_refusal_of_another_address_says_nothing_of_a_target_that_answers(
+    tmp_path, code, host, ending
+):
+    sketch = Sketch(1, vantages=2)
+    sketch.route(0, 0, [1, 2, 3], Ending.REACHED)
+    sketch.join(0, 1, [11, 2])
+    sketch.hop(1, 0, 4, 33, outcome=Outcome.UNREACHABLE, code=code, target=f"2001:db8:1::{host}")
+    route = detailed_route(sketch.build(tmp_path), "v1", prefix(0))
+    assert (route.ending, route.borrowed) == ending

@@ -146,4 +146,6 @@ def _spares_target(index: ix.Index, prefix: int, refusal: _Refusal, own: PairEnd
     last_hop = prefixes.last_hop[prefix]
     is_last = last_hop != NONE and router[last_hop] == router[refusal.sender]
     lacks_host = is_last and refusal.code == ADDRESS_UNREACHABLE
-    return bool(lacks_host) or _is_tracers(index, prefix, refusal.sender)
+    # Where a target answers, a filter or a reject route may well cover the rest of its prefix.
+    is_spared = prefixes.ending[prefix] == Ending.REACHED and refusal.code is not None
+    return bool(lacks_host or is_spared) or _is_tracers(index, prefix, refusal.sender)
