@@ -65,7 +65,7 @@ def ways_round(map_, router):
 @pytest.mark.parametrize("most_paths", [usage.MAX_PATHS, 0], ids=["exact", "estimate"])
 def test_a_way_round_is_seen_only_by_the_pairs_own_flows(tmp_path, monkeypatch, most_paths):
     monkeypatch.setattr(usage, "MAX_PATHS", most_paths)
-    sketch = Sketch(3, vantages=1)
+    sketch = Sketch(3, vantages=1, inventory={"three": [3]})
     measure(sketch, 0, [1, 2, 3, 5], [1, 2, 4, 5])
     for member in 1, 2:
         sketch.add("members", member, 0)
@@ -82,3 +82,8 @@ def test_few_flows_are_no_search_for_a_way_round(sketch, tmp_path, monkeypatch, 
     for flow in range(1, 6):
         sketch.hop(0, 0, 3, 3, flow=flow)
     assert ways_round(sketch.build(tmp_path / "many"), 3) == {"sole": 4}
+
+
+def test_an_answer_that_names_no_map_is_not_from_map_0(sketch, tmp_path):
+    route = msgspec.structs.replace(detailed_route(sketch.build(tmp_path), "v0", prefix(0)), map=0)
+    assert "from a map that the fleet does not name" in render.detailed_route(route, False)

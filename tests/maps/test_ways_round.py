@@ -7,6 +7,7 @@ import pytest
 
 from bench.drains import Truth, drains, tally
 from hopfleet.core.addresses import text
+from hopfleet.core.findings import Signals
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Hashed, Source
 from hopfleet.lab.simulator import simulate
@@ -156,12 +157,24 @@ def test_a_balancer_that_answers_from_its_ways_out_is_no_way_round_itself(tmp_pa
     (sketch := Sketch(1, vantages=1)).route(0, 0, first)
     sketch.probe(0, 0, second, flow=1)
     sketch.link(second)
+    sketch.add("aliases", mate, Signals.COUNTER, None)
+    sketch.add("aliases", 500, Signals.RANDOM_IDS, None)
     answer = traffic.through_router(map_ := sketch.build(tmp_path), other)
     assert (answer.sole.pairs, answer.doubts.aliases) == (1, [out])
     assert traffic.through_router(map_, mate).way_round.seen.pairs == 1
 
 
-@pytest.mark.xfail(reason="known issue: An unknown alias can pass for a way round")
+@pytest.mark.parametrize(("signals", "seen"), [(Signals.RANDOM_IDS, 0), (Signals.COUNTER, 1)])
+def test_a_way_round_is_seen_only_at_what_is_known_to_be_another_router(tmp_path, signals, seen):
+    (sketch := Sketch(1, vantages=1)).route(0, 0, [100, 200, 400, 900])
+    sketch.probe(0, 0, second := [100, 300, 500, 900], flow=1)
+    sketch.link(second)
+    sketch.add("aliases", 200, Signals.RANDOM_IDS, None)
+    sketch.add("aliases", 300, signals, None)
+    way_round = traffic.through_router(sketch.build(tmp_path), ip(200)).way_round
+    assert (way_round.seen.pairs, way_round.inferred.pairs) == (seen, 1 - seen)
+
+
 def test_parallel_ways_out_into_a_loopback_are_no_way_round(tmp_path):
     for seed in range(2):
         drawing = Drawing(seed=seed).sites("core K L edge#", targets=6).widen("K L", 2)

@@ -10,6 +10,7 @@ import numpy as np
 from hopfleet.core.errors import InputError
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import Array, distinct
+from hopfleet.maps.drains.kin import Kin
 from hopfleet.maps.drains.subjects import Part, Subject
 from hopfleet.maps.reader import Map
 from hopfleet.maps.wires import Wires
@@ -20,17 +21,18 @@ _AS = re.compile(r"AS([0-9]{1,10})", re.IGNORECASE)
 
 
 class Names:
-    """A router has its listed and confirmed addresses or, if `generous`, all that may be its."""
+    """A router has its listed and confirmed addresses or, with its `kin`, all that may be its."""
 
-    def __init__(self, map_: Map, generous: bool = False) -> None:
-        self._map, self._index = map_, map_.index
-        self._router = map_.possible_routers if generous else map_.index.addresses.router
+    def __init__(self, map_: Map, kin: Kin | None = None) -> None:
+        self._map, self._index, self._kin = map_, map_.index, kin
+        self._router = map_.possible_routers if kin else map_.index.addresses.router
         self._listed = {router.name for router in map_.inventory}
 
     def addresses(self, name: str) -> Array:
         """Those of a router, of an AS's routers or within a block, with all reply sources."""
         if not self._is_group(name):
-            own = np.array([self._map.router_id(name)])
+            own = np.flatnonzero(self._router == self._router[self._map.router_id(name)])
+            own = self._kin.with_twins(own) if self._kin else own
         elif number := _AS.fullmatch(name):
             own = self._map.operated_by(int(number[1]))
         else:
@@ -101,14 +103,17 @@ class Named(NamedTuple):
 
 def named_subject(map_: Map, routers: Sequence[str], links: Sequence[Ends]) -> Named:
     index = map_.index
-    sure, wide = (Names(map_, generous).subjects(routers, links) for generous in (False, True))
+    kin = Kin(index, router := map_.possible_routers)
+    sure, wide = (Names(map_, each).subjects(routers, links) for each in (None, kin))
     is_met = index.replies.counts(len(index.addresses.router)) > 0
     others = np.setdiff1d(_addresses_of(wide), _addresses_of(sure))
     aliases = map_.texts(others[is_met[others]])
     wider = Subject(index, wide) if aliases or len(wide) != len(sure) else None
     own = zip(routers, sure, strict=False)
     unmet = [name for name, part in own if not is_met[part.far].any()]
-    return Named(Subject(index, sure, wider), unmet, aliases)
+    ends = np.concatenate([part.far if part.near is None else part.near for part in sure])
+    is_kin = kin.possible(ends[is_met[ends]])
+    return Named(Subject(index, sure, wider, is_kin), unmet, aliases)
 
 
 def _addresses_of(parts: Sequence[Part]) -> Array:

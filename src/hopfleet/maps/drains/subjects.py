@@ -44,10 +44,15 @@ class Subject:
     """Its keys are (address, position of a part), in order. Ways back come last.
 
     The `wider` one also has the addresses that may be its routers'. Those are no way round.
+    Nor is one seen at an address that `is_kin`.
     """
 
     def __init__(
-        self, index: ix.Index, parts: Sequence[Part], wider: "Subject | None" = None
+        self,
+        index: ix.Index,
+        parts: Sequence[Part],
+        wider: "Subject | None" = None,
+        is_kin: Array | bool = False,
     ) -> None:
         self._index, self._engine, self._wider = index, engine_of(index), wider
         self._is_back = np.array([*(part.is_back for part in parts), False])  # the last for NONE
@@ -57,7 +62,7 @@ class Subject:
         ids = np.arange(len(index.addresses.router))
         self._is_router = mask(np.isin(ids, ix.high(self._routers)))
         self._is_entrance = self._is_router | mask(np.isin(ids, ix.high(self._far)))
-        columns = self._columns(len(parts))
+        columns = self._columns(len(parts)) | {"is_kin": np.zeros(len(ids), bool) | is_kin}
         self._roles = _engine.Roles(lambda _, name, __: (columns[name],), len(ids) + 1)
 
     def touches(self, near: Array, far: Array) -> Array:

@@ -160,14 +160,18 @@ static int way_round(const Pair *p, const Subject *s, Crossing c, Id *flows) {
         if (n.marks[k] & (ROUTER | FAR)) *flows += flows_toward_tree(p, n.addresses.at[k]);
     List aside = detours(p, s, &n);
     /* A reply from before or after the subject's hops says nothing of what lies at those. */
-    List its_hops = {0};
-    EACH(key, met)
-        if (n.marks[position(n.addresses, LOW(key))] & (ROUTER | NEAR | FAR))
-            enter(&its_hops, HIGH(key));
+    List its_hops = {0}, far_hops = {0};
+    EACH(key, met) {
+        int marks = n.marks[position(n.addresses, LOW(key))];
+        if (marks & (ROUTER | NEAR)) enter(&its_hops, HIGH(key));
+        else if (marks & FAR) enter(&far_hops, HIGH(key));
+    }
     ROWS(row, own) {
-        Id key = at(&ix->replies_key, row);
-        if (outcome_of(key) != LATE && holds(its_hops, hop_of(key)) &&
-            holds(aside, at(&ix->replies_address, row)))
+        Id key = at(&ix->replies_key, row), address = at(&ix->replies_address, row);
+        bool is_other = holds(its_hops, hop_of(key)) ? !at(&s->subject_is_kin, address)
+                                                     : holds(far_hops, hop_of(key));
+        /* Behind a per-packet balancer, the hop of a reply does not tell which way it came. */
+        if (outcome_of(key) != LATE && is_other && holds(aside, address) && !wavers(p, address))
             return SEEN_WAY_ROUND;
     }
     return aside.count || can_avoid(s, &c.graph, &n) ? INFERRED_WAY_ROUND : NO_WAY_ROUND;
