@@ -78,7 +78,6 @@ def test_a_hops_time_is_the_quickest_toward_any_prefix(tmp_path, is_older):
     assert [route.hops[2].rtt_ms for route in routes] == [126, None]
 
 
-@pytest.mark.xfail(reason="known issue: ASes and delays are inferred")
 def test_a_slow_last_router_makes_no_slow_link(tmp_path):
     sketch = timed(Sketch(), 0, {1: 1, 2: 3, 3: 85})
     sketch.hop(0, 0, 4, "2001:db8:1::1", outcome=Outcome.REACHED, rtt_ms=6)

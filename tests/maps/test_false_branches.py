@@ -198,15 +198,31 @@ def test_two_routers_stay_apart_that_share_only_an_address_on_a_lan(sketch, tmp_
     assert path_of(sketch.build(tmp_path), 1, 0) == "11 2 30|31|32 40|41 45"
 
 
-@pytest.mark.parametrize(
-    "path", ["1 60 5 61", pytest.param("1 60", marks=known_issue("A path turns back"))]
-)
-def test_a_path_that_passes_its_last_hop_by_another_address(sketch, tmp_path, path):
+@pytest.mark.parametrize(("met", "path"), [([61], "1 60"), ([5, 61], "1 60 5 61")])
+def test_a_path_that_passes_its_last_hop_by_another_address(sketch, tmp_path, met, path):
     """Only the budget's guess joins the two, and that often joins routers in a row."""
     sketch.route(0, 0, [1, 60, 5, 4])
     graft(sketch, 1, 0, [5, 61])
+    sketch.probe(2, 1, [21, *met])
     sketch.add("identities", 61, 60)
+    sketch.add("hosts", 60, 60)
     assert path_of(sketch.build(tmp_path), 0, 1) == path
+
+
+def test_a_reply_from_past_the_end_brings_the_proved_links_that_lead_to_it(sketch, tmp_path):
+    sketch.route(0, 0, [1, 2, 50, 6])
+    sketch.link([2, 30, 31, 51, 6])
+    sketch.add("members", 1, 0)
+    sketch.hop(2, 1, 3, 31)
+    sketch.hop(0, 1, 6, 6)
+    assert path_of(sketch.build(tmp_path), 0, 1) == "1 2 30|50 31|6 51 6!"
+
+
+def test_a_spine_without_a_step_takes_its_only_link_to_the_tree(sketch, tmp_path):
+    sketch.route(0, 0, [1, 2, 50, 6])
+    sketch.join(0, 1, [11, 12])
+    sketch.link([11, 12, 50])
+    assert path_of(sketch.build(tmp_path), 1, 0) == "11 12 50 6"
 
 
 @pytest.mark.parametrize("is_egress", [False, True])

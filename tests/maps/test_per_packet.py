@@ -6,7 +6,6 @@ from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Hashed
 from tests.maps.test_false_branches import graft, take_turns
 from tests.planner.test_path_ends import play
-from tests.support.known import known_issue
 from tests.support.maps import Sketch, path_of
 
 
@@ -44,9 +43,8 @@ def test_a_tail_that_is_grafted_before_the_balancer_has_its_bases_branches(tmp_p
     assert not any(6 in hop for hop in listed)
 
 
-@known_issue("a small map can miss a gate")
 def test_every_path_crosses_per_packet_branches_of_two_lengths(tmp_path):
-    for seed in range(8):  # most go wrong
+    for seed in range(8):
         drawing = Drawing(seed=seed).sites("core x join k edge#", 2, 3).link("x s t join")
         drawing.set("s t", silent=True).set("x", hashed=Hashed.PACKET)
         assert play(drawing, tmp_path / str(seed), seed).score.paths.accuracy.share > 0.95

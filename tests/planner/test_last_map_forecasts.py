@@ -14,7 +14,6 @@ from hopfleet.maps.paths import routes
 from hopfleet.maps.reader import Map
 from hopfleet.planner import constants
 from hopfleet.planner.steps import effort
-from tests.support.known import known_issue
 from tests.support.lab import tiny
 from tests.support.released import unpack
 from tests.support.scripted import Round
@@ -134,7 +133,6 @@ def test_an_earlier_releases_map_serves_as_a_forecast(tmp_path, release):
     assert warm.run.failures() == []
 
 
-@known_issue("a tree can lack a long branch")
 def test_every_long_way_that_a_pair_met_is_listed(tmp_path):
     network = Network.load(unpack(tmp_path, "first") / "network")
     for seed in range(10):  # most have such a pair

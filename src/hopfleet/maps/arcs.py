@@ -32,6 +32,10 @@ def find_arcs(links: ix.Links, node: Array) -> tuple[ix.Arcs, ix.Bundles]:
     return ix.Arcs(arcs), ix.Bundles(distinct(ix.pair_key(arcs.searchsorted(key), far)))
 
 
+def find_ways_in(bundles: ix.Bundles, node: Array) -> ix.WaysIn:
+    return ix.WaysIn(np.sort(ix.pair_key(node[ix.low(bundles.key)], np.arange(len(bundles.key)))))
+
+
 def find_entrances(links: ix.Links, addresses: int) -> ix.Entrances:
     """A pair that skips a router which forwards expired packets is no way in."""
     links = links.take(links.doubt != ix.DOUBTS.index("expired"))

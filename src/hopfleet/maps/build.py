@@ -20,7 +20,7 @@ from hopfleet.maps.building import compact, spines
 from hopfleet.maps.building.branching.learning import with_branches
 from hopfleet.maps.building.common_sources import CommonSources
 from hopfleet.maps.building.compact import AddressBook
-from hopfleet.maps.building.delays import LabelSwitches, find_delays
+from hopfleet.maps.building.delays import LateSenders, find_delays
 from hopfleet.maps.building.displacements import newcomers, redealt, unbalanced, without_displaced
 from hopfleet.maps.building.estimate import estimate
 from hopfleet.maps.building.hops import Tally, find_witnesses, write_hops
@@ -94,10 +94,10 @@ def build(
             book = AddressBook(found, selection.responders, job, pool)
             numbered = aside.map(book.columns, [found.pop(name) for name in NUMBERED_AHEAD])
             own, sources = OwnResults(found, job, book), CommonSources(found["aliases"])
-            switches = LabelSwitches(book)
+            late = LateSenders(book)
             sources.hear(selection.read(selection.others))
             tally = write_hops(
-                out_dir, selection, book, labels, found, [own.hear, sources.hear, switches.hear]
+                out_dir, selection, book, labels, found, [own.hear, sources.hear, late.hear]
             )
         found["aliases"] = sources.corroborated()
         seconds, sent = selection.seconds
@@ -123,7 +123,7 @@ def build(
 
         def write_draft(draft: ix.Index) -> dict[str, pa.Table]:
             ix.write_fleet(out_dir, job)
-            draft = replace(draft, delays=find_delays(draft, switches.heard, pool))
+            draft = replace(draft, delays=find_delays(draft, late.heard, pool))
             draft = replace(
                 draft, times=find_times(draft.replies, draft.refusals, draft.overshoots.key)
             )
@@ -232,7 +232,7 @@ def _index(
         misses=tally.misses,
         dead_ends=tally.dead_ends,
         overshoots=tally.overshoots,
-        unsettled_gaps=unsettled,
+        unsettled_gaps=silences.unsettled,
         arrivals=tally.arrivals,
         links=links,
         passages=passages,

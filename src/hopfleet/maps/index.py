@@ -421,7 +421,7 @@ class Entrances:
 
 @dataclass(frozen=True)
 class Nodes:
-    """By address. This table and the next ten are from `building/branching`."""
+    """By address. This table and those up to `Taken` are from `building/branching`."""
 
     node: Array = field(default_factory=_no_rows)  # the lowest address that leads on alike
     has_faces: Array = field(default_factory=_no_rows)  # only `ReplySources` says whom it answers
@@ -439,6 +439,11 @@ class Bundles:
     """The parallel links of each arc."""
 
     key: Array = field(default_factory=_no_rows)  # arc, far address
+
+
+@dataclass(frozen=True)
+class WaysIn:
+    key: Array = field(default_factory=_no_rows)  # node, row of `Bundles` that leads to it
 
 
 @dataclass(frozen=True)
@@ -505,6 +510,15 @@ class Wavering:
     """The addresses behind per-packet balancers, by the trees toward which they answered."""
 
     key: Array = field(default_factory=_no_rows)  # tree, address
+
+
+@dataclass(frozen=True)
+class Scatter:
+    """How far those answered past the last nodes that every packet passed at one hop."""
+
+    key: Array = field(default_factory=_no_rows)  # tree, node; repeats
+    hops: Array = field(default_factory=_no_rows)
+    address: Array = field(default_factory=_no_rows)
 
 
 @dataclass(frozen=True)
@@ -611,6 +625,7 @@ class Index:
     nodes: Nodes = field(default_factory=Nodes)
     arcs: Arcs = field(default_factory=Arcs)
     bundles: Bundles = field(default_factory=Bundles)
+    ways_in: WaysIn = field(default_factory=WaysIn)
     steps: Steps = field(default_factory=Steps)
     forks: Forks = field(default_factory=Forks)
     leads: Leads = field(default_factory=Leads)
@@ -619,6 +634,7 @@ class Index:
     cuts: Cuts = field(default_factory=Cuts)
     unused: Unused = field(default_factory=Unused)
     wavering: Wavering = field(default_factory=Wavering)
+    scatter: Scatter = field(default_factory=Scatter)
     responders: Responders = field(default_factory=Responders)
     traces: Traces = field(default_factory=Traces)
     watched: Traces = field(default_factory=Traces)  # those, and the flows that their trees have

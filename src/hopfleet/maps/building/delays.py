@@ -14,8 +14,9 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, find, run_starts
+from hopfleet.maps.arrays import NONE, Array, find, run_starts, to_numpy
 from hopfleet.maps.building.compact import AddressBook
 from hopfleet.maps.hops import flow_steps
 from hopfleet.maps.sightings import link_key
@@ -30,17 +31,36 @@ _REPLIES_PER_TASK = 1 << 18
 _TICKS_PER_MS, _ZERO = 100, 1 << 20  # a time is packed beside its key, for one plain sort
 
 
-class LabelSwitches:
+class LateSenders:
+    """Label switches, and routers that answer later than a target behind them."""
+
     def __init__(self, book: AddressBook) -> None:
         self._book, self.heard = book, np.zeros(len(book), bool)  # by address
 
     def hear(self, hops: pa.Table) -> None:
         has_labels = pc.greater(pc.list_value_length(hops["mpls_labels"]), 0)
-        if len(senders := hops["responder"].filter(has_labels).drop_null().unique()):
-            self.heard[self._book.ids(senders)] = True
+        for late in hops["responder"].filter(has_labels), _overtaken(hops):
+            if len(senders := late.drop_null().unique()):
+                self.heard[self._book.ids(senders)] = True
 
 
-def find_delays(index: ix.Index, is_switch: Array, pool: Executor) -> ix.Delays:
+def _overtaken(hops: pa.Table) -> pa.ChunkedArray:
+    """The routers whose quickest reply to a vantage took longer than one from such a target."""
+    is_expiry = pc.equal(hops["outcome"], Outcome.TIME_EXCEEDED.value)
+    is_arrival = pc.and_not(pc.equal(hops["responder"], hops["target"]), is_expiry)
+    hops = hops.select(["responder", "rtt_ms", *(pair := ["vantage", "prefix"])])
+    arrived, expired = hops.filter(is_arrival), hops.filter(is_expiry)
+    arrived = arrived.group_by(pair, use_threads=False).aggregate([("rtt_ms", "min")])
+    both = expired.join(arrived, pair, join_type="inner", use_threads=False)
+    least = both.group_by(["responder", "vantage"], use_threads=False).aggregate(
+        [("rtt_ms", "min"), ("rtt_ms_min", "min")]
+    )
+    own, behind = to_numpy(least["rtt_ms_min"]), to_numpy(least["rtt_ms_min_min"])
+    errors = np.hypot(ASYMMETRY * own, JITTER_MS)
+    return least["responder"].filter((own - behind) / 2 > REFUTED * errors)
+
+
+def find_delays(index: ix.Index, was_late: Array, pool: Executor) -> ix.Delays:
     replies, links, router = index.replies, index.links, index.addresses.router
     wires, wire = np.unique(link_key(router[links.near], links.far, links.gap), return_inverse=True)
 
@@ -63,7 +83,7 @@ def find_delays(index: ix.Index, is_switch: Array, pool: Executor) -> ix.Delays:
     mean = np.bincount(owner, weights * delays, len(wires))
     spread = np.sqrt(np.bincount(owner, weights * (delays - mean[owner]) ** 2, len(wires)))
     spread = np.maximum.reduce([spread, least, -mean])
-    is_late = _are_slow(len(router), links, mean[wire], least[wire]) | is_switch
+    is_late = _are_slow(len(router), links, mean[wire], least[wire]) | was_late
     is_untimed = np.bincount(wire, is_late[links.near] | is_late[links.far], len(wires)) > 0
     columns = np.where(is_untimed, mean, mean.clip(0)), np.where(is_untimed, np.inf, spread)
     return ix.Delays(*(each[wire].astype(np.float32) for each in columns))

@@ -27,7 +27,9 @@ from hopfleet.maps.wires import Wires
 # Surprises. A link within an AS, and numbered by it, is none.
 BORDER = 0.4  # a link between two ASes
 LENT = 0.05  # more, if the near one numbers it: without other signs a router is its address's
+UNNUMBERED = 0.2  # a router that has no address of its own AS
 STRANGE = 1.0  # an address of neither AS, as when a router answers from another interface
+EXCUSED = 0.25  # the same, past a silence or where the router seems to answer so
 ELSEWHERE = 0.9  # a last hop outside the origin of its prefixes
 SURE = 0.6  # by which an address's origin must lose, for AS paths to pass it over
 INNER = 0.1  # of the links at an exchange's LAN may lead to the exchange's own network
@@ -63,7 +65,7 @@ def find_owners(index: ix.Index, announcements: Announcements) -> tuple[ix.Owner
     choices = distinct(np.concatenate([own, ends, ix.pair_key(near, origin)]))
     choices = choices[ix.low(choices) > 0]  # keys (router, AS)
     chooser, choice = ix.high(choices), ix.low(choices)
-    fixed = LENT * (find(own, choices) == NONE)
+    fixed = UNNUMBERED * (find(own, choices) == NONE)
     fixed[find(choices, ends)] -= ELSEWHERE / np.bincount(ix.high(ends))[ix.high(ends)]
     (out, leaving), (into, entering) = rows_under(choices, near), rows_under(choices, far)
 
@@ -116,6 +118,7 @@ def _at_exchanges(index: ix.Index, router: Array, origins: Array) -> Array:
 
 def _surprise(near: Array, far: Array, origin: Array, may_be_any: Array) -> Array:
     """Of links between routers of these ASes, whose far address has this origin."""
-    is_strange = (origin != near) & (origin != far) & ((origin > 0) | (near == far)) & ~may_be_any
+    is_strange = (origin != near) & (origin != far) & ((origin > 0) | (near == far))
+    strange = is_strange * np.where(may_be_any, EXCUSED, STRANGE)
     is_border = (near != far) & (near > 0)
-    return np.asarray(is_border * (BORDER + LENT * (origin != far)) + STRANGE * is_strange)
+    return np.asarray(is_border * (BORDER + LENT * (origin != far)) + strange)

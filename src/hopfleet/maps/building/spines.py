@@ -53,7 +53,11 @@ class Silences:
         refuted = links.doubt == ix.DOUBTS.index("rate_limited")
         refuted &= np.isin(links.far, stand_ins.shown)
         self._refuted = distinct(ix.pair_key(links.near[refuted], links.far[refuted]))
-        self._stand_ins, self._unsettled = stand_ins, unsettled
+        # Behind a per-packet balancer few silences can be repeated, but the hops around them hold.
+        open_ = links.take((links.doubt == ix.PER_PACKET) & (links.gap > 0))
+        open_ = open_.take(find(self._gaps, ix.pair_key(open_.gap, open_.far)) == NONE)
+        self.unsettled = ix.UnsettledGaps(np.union1d(unsettled, ix.pair_key(open_.far, open_.gap)))
+        self._stand_ins = stand_ins
 
     def proven(self, near: Array, far: Array, gap: Array) -> Array:
         keep: Array = gap == 0
@@ -61,7 +65,7 @@ class Silences:
         near, far = (self._stand_ins.show(each[~keep]) for each in (near, far))
         is_known = find(self._gaps, ix.pair_key(gap, far)) != NONE
         is_known &= find(self._refuted, ix.pair_key(near, far)) == NONE
-        keep[~keep] = is_known | is_first | np.isin(ix.pair_key(far, gap), self._unsettled)
+        keep[~keep] = is_known | is_first | np.isin(ix.pair_key(far, gap), self.unsettled.key)
         return keep
 
     def steps(self, found: Columns) -> Columns:

@@ -103,7 +103,7 @@ class Named(NamedTuple):
 
 def named_subject(map_: Map, routers: Sequence[str], links: Sequence[Ends]) -> Named:
     index = map_.index
-    kin = Kin(index, router := map_.possible_routers)
+    kin = Kin(index, map_.possible_routers)
     sure, wide = (Names(map_, each).subjects(routers, links) for each in (None, kin))
     is_met = index.replies.counts(len(index.addresses.router)) > 0
     others = np.setdiff1d(_addresses_of(wide), _addresses_of(sure))

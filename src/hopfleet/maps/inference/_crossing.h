@@ -15,7 +15,7 @@ enum {
 #define SUBJECT_COLUMNS(X)                                                                         \
     X(subject, key, 32) X(subject, roles, 0) X(subject, gaps, 0) X(subject, is_entrance, 0)        \
     X(subject, inlets, 32) X(subject, is_terminal, 0) X(subject, may_show, 0)                      \
-    X(subject, may_follow, 0) X(subject, is_in_tree, 0)
+    X(subject, may_follow, 0) X(subject, is_in_tree, 0) X(subject, is_kin, 0)
 
 typedef struct {
     SUBJECT_COLUMNS(FIELD)
@@ -126,6 +126,9 @@ static bool tree_may_cross(const Pair *p, const Subject *s) {
     if (may_have_heard(p, s, p->tree)) return true;
     if (count_of(under(&p->ix->wavering_key, p->base)) && may_have_heard(p, s, p->base))
         return true;
+    for (int n = 0; n < 2 && has_scatter(p); n++)
+        ROWS(row, under(&p->ix->scatter_key, n ? p->base : p->tree))
+            if (at(&s->subject_may_show, at(&p->ix->scatter_address, row))) return true;
     bool may_branch = p->tree != NONE && at(&s->subject_is_in_tree, p->tree);
     Cells spine;
     walk(p, &spine);

@@ -110,10 +110,14 @@ static bool is_cut(const Index *ix, const Graph *graph, Id link, int far) {
     return false;
 }
 
-/* Whether a link serves trees that have not met it. One that came or went in mid-round does not. */
+/* Whether a link came or went in mid-round. */
+static bool came_or_went(const Index *ix, Id link) {
+    return has(&ix->unused_key, ix->prefixes_tree.length, link);
+}
+
+/* Whether a link serves trees that have not met it. */
 static bool is_lent(const Growth *g, Id link, int row) {
-    const Index *ix = g->p->ix;
-    return !is_avoided(g, link, row) && !has(&ix->unused_key, ix->prefixes_tree.length, link);
+    return !is_avoided(g, link, row) && !came_or_went(g->p->ix, link);
 }
 
 /* Adds one to the last edge's, which are in order but for the spine's. */
@@ -159,41 +163,11 @@ static void name_edges_from(const Growth *g, Graph *graph, int place) {
     }
 }
 
-static Graph graph_of(const Pair *p, const Cells *spine, bool takes_base) {
+static Graph graph_of(const Pair *p, const Cells *spine, bool takes_base, List traced) {
     Graph graph = {0};
-    Growth growth = {p, takes_base};
+    Growth growth = {p, takes_base, traced};
     if (!p->ix->arcs_key.length || !grow(&growth, spine)) return graph;
     connect_places(&growth, &graph);
     for (int place = 0; place < graph.nodes.count; place++) name_edges_from(&growth, &graph, place);
     return graph;
-}
-
-/* How many of the pair's own replies came from a node that no flow of the graph meets at that hop. */
-static int strays(const Pair *p, const Graph *graph) {
-    const Index *ix = p->ix;
-    Rows replies = results_of(&ix->replies_key, p->vantage, p->own);
-    List reached = {0}; /* the keys of a hop and a place */
-    int count = 0;
-    if (count_of(replies) && graph->count) push(&reached, KEY(0, 0));
-    EACH(from, reached)
-        ROWS(n, edges_from(graph, LOW(from)))
-            if (HIGH(from) < WIDTH)
-                enter(&reached, KEY(HIGH(from) + 1 + graph->edges[n].gap, graph->edges[n].far));
-    ROWS(row, replies) {
-        Id key = at(&ix->replies_key, row), node = node_of(ix, at(&ix->replies_address, row));
-        if (outcome_of(key) != TIME_EXCEEDED) continue;
-        count += !holds(graph->nodes, node) ||
-                 !holds(reached, KEY(hop_of(key), position(graph->nodes, node)));
-    }
-    return count;
-}
-
-/* A tail's flows were chosen for coming to its graft by one way, and so may seem to shun the base's
-   others. The pair's own replies go before that. */
-static Graph widen(const Pair *p, const Cells *spine) {
-    Graph graph = graph_of(p, spine, false);
-    int unexplained = p->base == NONE || p->loops ? 0 : strays(p, &graph);
-    if (!unexplained) return graph;
-    Graph wider = graph_of(p, spine, true);
-    return strays(p, &wider) < unexplained ? wider : graph;
 }

@@ -29,7 +29,8 @@ typedef struct {
     X(misses, key, 32) X(dead_ends, key, 32) X(overshoots, key, 32) X(links, near, 0)              \
     X(faces, key, 32) X(faces, face, 0) X(merges, key, 32) X(merges, other, 0)                     \
     X(identities, identity, 0) X(entrances, least_gap, 0) X(nodes, node, 0) X(nodes, has_faces, 0) \
-    X(arcs, key, 36) X(bundles, key, 32)                                                           \
+    X(arcs, key, 36) X(bundles, key, 32) X(ways_in, key, 32)                                       \
+    X(scatter, key, 32) X(scatter, hops, 0) X(scatter, address, 0)                                 \
     X(steps, key, 32) X(steps, arc, 0) X(steps, measured, 0) X(steps, flows, 0)                    \
     X(forks, key, 32) X(forks, arc, 0) X(leads, key, 32) X(leads, arc, 0)                          \
     X(exits, key, 32) X(exits, link, 0) X(shortcuts, key, 32) X(shortcuts, between, 0)             \

@@ -135,12 +135,13 @@ static List sightings_in(const Cells *cells, List more) {
     return found;
 }
 
-static Path infer(const Pair *p, const Cells *spine, const Graph *graph, bool is_published) {
+static Path list_hops(const Pair *p, const Cells *spine, const Graph *graph, List extra,
+                      bool is_published) {
     Path path = {*spine};
     Cells *cells = &path.cells;
     Results results[3] = {listen_toward(p, p->own), listen_toward(p, p->tree)};
     Results *own = &(Results){results[OWN].heard, results[OWN].vague};
-    List branches = {0}, extra = {0};
+    List branches = {0};
     /* A loop's replies may be from a later turn, and the first release's paths are one flow. */
     int furthest = p->loops || !has_branches(p->ix) ? 0 : furthest_hop(own->heard);
     bool is_traced = follow_trace(p, cells, is_published);
@@ -187,6 +188,23 @@ static Path infer(const Pair *p, const Cells *spine, const Graph *graph, bool is
         if (!has_got(own, met)) path.measured &= ~just(HIGH(met));
     path.branches = extra;
     return path;
+}
+
+static bool has_end(const Path *path) {
+    return path->cells.length && path->cells.at[path->cells.length - 1] != UNKNOWN;
+}
+
+static Path infer(const Pair *p, const Cells *spine, const Graph *graph, bool is_published) {
+    Path path = list_hops(p, spine, graph, (List){0}, is_published);
+    if (!has_scatter(p) || (has_end(&path) && !seems_mixed(p, spine))) return path;
+    Cells cells = *spine;
+    List scatter = follow_trace(p, &cells, is_published) ? (List){0} : rebuild(p, &cells);
+    if (!scatter.count) return path;
+    Graph known = {0}; /* a longer branch brings these to later hops */
+    ROWS(row, under(&p->ix->wavering_key, p->tree))
+        push(&known.addresses, LOW(at(&p->ix->wavering_key, row)));
+    Path rebuilt = list_hops(p, &cells, &known, scatter, is_published);
+    return is_complete(&rebuilt.cells) ? rebuilt : path;
 }
 
 /* What an inferred address rests on: the key of the nearest scope in which flows met it, and their

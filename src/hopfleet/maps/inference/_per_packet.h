@@ -70,3 +70,64 @@ static List scattered(const Pair *p) {
     KEEP(met, heard, holds(shared, LOW(met)) && !holds(past, node_of(ix, LOW(met))));
     return heard;
 }
+
+/* The sightings past the spine's steady routers, from all vantages toward a tree. */
+static List scatter_toward(const Index *ix, const Cells *spine, Id tree) {
+    List found = {0};
+    ANSWERING(column, spine)
+        ROWS(row, rows_at(&ix->scatter_key, KEY(tree, node_of(ix, spine->at[column]))))
+            push(&found, KEY(column + at(&ix->scatter_hops, row), at(&ix->scatter_address, row)));
+    KEEP(met, found, HIGH(met) < MAX_HOP_LIMIT);
+    sort(&found);
+    return found;
+}
+
+static bool has_scatter(const Pair *p) {
+    return !p->loops && count_of(under(&p->ix->scatter_key, p->tree));
+}
+
+/* Whether a spine misses its last hop, or leaves its steady part by an unproved silence. */
+static bool seems_mixed(const Pair *p, const Cells *spine) {
+    Id last_hop = at(&p->ix->prefixes_last_hop, p->prefix), near = NONE;
+    int next = 0;
+    ANSWERING(column, spine) {
+        Id node = node_of(p->ix, spine->at[column]);
+        if (column > next && near != NONE && has(&p->ix->scatter_key, p->tree, near) &&
+            arc_between(p->ix, near, node, column - next) == NONE)
+            return true;
+        if (last_hop == NONE || may_be_one_router(p->ix, spine->at[column], last_hop)) return false;
+        near = node, next = column + 1;
+    }
+    return true;
+}
+
+/* Replaces the rest of a spine by such sightings, which it returns, up to the nearest of its last
+   hop. It returns none if they do not get there. */
+static List rebuild(const Pair *p, Cells *spine) {
+    const Index *ix = p->ix;
+    Id last_hop = at(&ix->prefixes_last_hop, p->prefix);
+    List found = scatter_toward(ix, spine, p->tree), base = scatter_toward(ix, spine, p->base);
+    List shared = {0};
+    int graft = 0, end = WIDTH;
+    /* The base's count as far as the tail is known to share its routers. */
+    EACH(met, base) {
+        bool is_own = has(&ix->wavering_key, p->tree, LOW(met));
+        is_own |= has(&ix->onward_key, p->tree, LOW(met));
+        if (is_own && !holds(shared, LOW(met))) push(&shared, LOW(met)), graft = HIGH(met);
+    }
+    EACH(met, base)
+        if (HIGH(met) < graft || holds(shared, LOW(met))) push(&found, met);
+    sort(&found);
+    EACH(met, found)
+        if (last_hop != NONE && node_of(ix, LOW(met)) == node_of(ix, last_hop))
+            end = Py_MIN(end, HIGH(met));
+    if (end == WIDTH) return (List){0};
+    KEEP(met, found, HIGH(met) <= end);
+    cut(spine, HIGH(found.at[0]));
+    EACH(met, found) {
+        pad(spine, HIGH(met), UNKNOWN);
+        pad(spine, HIGH(met) + 1, LOW(met));
+        if (node_of(ix, LOW(met)) == node_of(ix, last_hop)) spine->at[end] = LOW(met);
+    }
+    return found;
+}

@@ -4,7 +4,7 @@
    branch before it shifts it to a hop that answers. journal/silent-hops.md has the figures.
 
    A *sighting* is the key of a column and an address. */
-#include "_graph.h"
+#include "_strays.h"
 
 typedef unsigned __int128 Columns; /* a bit for each */
 

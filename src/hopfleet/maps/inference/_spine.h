@@ -97,11 +97,15 @@ static void undo_shortcuts(const Index *ix, Cells *cells) {
     }
 }
 
-/* Whether the third of three hops in a row may be back at the first one's router. */
-static bool turns_back(const Index *ix, const int32_t *hops) {
+static bool may_be_one_router(const Index *ix, Id a, Id b) {
     const Column *router =
         ix->identities_identity.length ? &ix->identities_identity : &ix->addresses_router;
-    return at(router, hops[0]) == at(router, hops[2]) &&
+    return at(router, a) == at(router, b);
+}
+
+/* Whether the third of three hops in a row may be back at the first one's router. */
+static bool turns_back(const Index *ix, const int32_t *hops) {
+    return may_be_one_router(ix, hops[0], hops[2]) &&
            ask(ix->turns_back, "LLL", hops[0], hops[1], hops[2]);
 }
 
@@ -109,6 +113,15 @@ static bool was_taken(const Index *ix, Id tree, Id node, Id arc) {
     ROWS(row, rows_at(&ix->steps_key, KEY(tree, node)))
         if (at(&ix->steps_measured, row) && at(&ix->steps_arc, row) == arc) return true;
     return false;
+}
+
+/* Whether a path seems to pass its last router at this column, before it has joined its tail.
+   The budget also joins routers in a row, but then flows toward the tail have met the next hop. */
+static bool passes_its_end(const Pair *p, const Cells *cells, int column) {
+    Id here = cells->at[column], next = cells->at[column + 1], last = cells->at[cells->length - 1];
+    return p->base != NONE && next >= 0 && last >= 0 && may_be_one_router(p->ix, here, last) &&
+           column < graft_of(p->ix, cells, p->tree) && flows_toward(p->ix, p->tree, last) &&
+           !flows_toward(p->ix, p->tree, next);
 }
 
 /* A path that comes back to a router goes on from its first visit, unless flows toward its tree
@@ -120,6 +133,7 @@ static void cut_detour(const Pair *p, Cells *cells) {
     for (int first = 0; first + 2 < count; first++) {
         int again = first + 1, gap = columns[again] - columns[first] - 1;
         while (again < count && nodes[again] != nodes[first]) again++;
+        if (again == count && passes_its_end(p, cells, columns[first])) again--;
         if (again == count || again == first + 1) {
             again = first + 2;
             if (columns[again] != columns[first] + 2) continue;

@@ -11,6 +11,7 @@ enum { VETO = 2 };
 typedef struct {
     const Pair *p;
     bool takes_base; /* all its measured steps, even those that the tree's flows seem to shun */
+    List traced;     /* arcs that lead to the pair's own replies */
     int rows;
     int graft; /* the last row into which the base leads */
     int address[WIDTH], gap[WIDTH], arc[WIDTH];
@@ -227,7 +228,10 @@ static bool grow(Growth *g, const Cells *spine) {
             if (!has_arc(g, HIGH(twin)) && !is_shunned(g->p, HIGH(twin)) &&
                 !is_barred(g, HIGH(twin), LOW(twin)))
                 push(&moves, twin);
-        if (!moves.count) return true;
+        if (!moves.count) break;
         follow(g, moves);
     }
+    EACH(arc, g->traced) push(&moves, KEY(arc, 0));
+    follow(g, moves);
+    return true;
 }

@@ -8,7 +8,7 @@ import numpy as np
 
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
-from hopfleet.maps.arcs import find_arcs, find_entrances
+from hopfleet.maps.arcs import find_arcs, find_entrances, find_ways_in
 from hopfleet.maps.arrays import Array
 from hopfleet.maps.building.branching.crowding import find_company
 from hopfleet.maps.building.branching.diamonds import Trees, find_diamonds
@@ -16,6 +16,7 @@ from hopfleet.maps.building.branching.exits import find_exits, find_unused
 from hopfleet.maps.building.branching.mending import mend
 from hopfleet.maps.building.branching.nodes import find_nodes
 from hopfleet.maps.building.branching.reply_sources import find_reply_sources
+from hopfleet.maps.building.branching.scatter import find_scatter
 from hopfleet.maps.building.branching.steps import (
     find_steps,
     find_taken,
@@ -53,6 +54,7 @@ def with_branches(index: ix.Index, identity: Array, pool: Executor) -> ix.Index:
         nodes=ix.Nodes(node, has_faces),
         arcs=arcs,
         bundles=bundles,
+        ways_in=find_ways_in(bundles, node),
         faces=reply_sources,
     )
     index = replace(index, entrances=find_entrances(index.links, len(node)))
@@ -66,4 +68,5 @@ def with_branches(index: ix.Index, identity: Array, pool: Executor) -> ix.Index:
     forks, leads = find_diamonds(index, parts, pool)
     index = replace(index, forks=forks, leads=leads, exits=find_exits(index, parts, taken, pool))
     index = replace(index, responders=responders.result(), unused=unused.result())
-    return replace(index, company=company.result(), wavering=wavering.result())
+    index = replace(index, company=company.result(), wavering=wavering.result())
+    return replace(index, scatter=find_scatter(index))
