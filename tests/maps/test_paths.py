@@ -63,7 +63,7 @@ def test_a_silence_that_no_link_bears_out_is_unknown(sketch, tmp_path):
 
 def test_a_silence_whose_link_is_doubted_is_unknown(sketch, tmp_path):
     sketch.link([5, None, 6], per_packet=True)
-    assert path_of(sketch.build(tmp_path), 0, 0) == "1 2 3 4 5 ?"
+    assert path_of(sketch.build(tmp_path), 0, 0) == "1 2 3 4 5 ? 6"
 
 
 @pytest.mark.parametrize("toward", [0, 1], ids=["its tree's prefix", "the prefix"])

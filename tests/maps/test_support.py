@@ -86,4 +86,4 @@ def test_few_flows_are_no_search_for_a_way_round(sketch, tmp_path, monkeypatch, 
 
 def test_an_answer_that_names_no_map_is_not_from_map_0(sketch, tmp_path):
     route = msgspec.structs.replace(detailed_route(sketch.build(tmp_path), "v0", prefix(0)), map=0)
-    assert "from a map that the fleet does not name" in render.detailed_route(route, False)
+    assert "from a map that the fleet does not name" in "".join(render.detailed_route(route, False))

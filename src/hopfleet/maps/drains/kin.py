@@ -30,10 +30,13 @@ class Kin:
         return found
 
     def with_twins(self, own: Array) -> Array:
-        """And those that lie between the very same neighbours, as parallel egresses do."""
+        """And those that lie between the very same neighbours, as parallel egresses do. The
+        budget joins such ones, unless other routers lead to their next address too."""
         links, some = self._links, own[self._may_be_egress[own]]
         is_twin = self._may_be_egress & self.possible(some)
         for ends, others in (links.near, links.far), (links.far, self._router[links.near]):
             is_shared = np.isin(others, others[np.isin(ends, some)])
             is_twin &= np.bincount(ends[is_shared], minlength=len(is_twin)) > 0
+        shared = links.far[~is_twin[links.near]]
+        is_twin &= np.isin(np.arange(len(is_twin)), links.near[np.isin(links.far, shared)])
         return np.union1d(own, np.flatnonzero(is_twin))

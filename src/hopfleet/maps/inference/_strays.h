@@ -14,6 +14,16 @@ static List visits_of(const Graph *graph) {
     return visits;
 }
 
+/* Of those that get to an end, or at least WIDTH if the graph has a cycle. */
+static int longest_flow(const Graph *graph) {
+    List visits = visits_of(graph);
+    int hops = 0;
+    EACH(visit, visits)
+        if (HIGH(visit) >= WIDTH || holds(graph->ends, LOW(visit)))
+            hops = Py_MAX(hops, HIGH(visit));
+    return hops;
+}
+
 static List strays_of(const Pair *p, const Graph *graph) {
     const Index *ix = p->ix;
     Rows replies = results_of(&ix->replies_key, p->vantage, p->own);
@@ -104,17 +114,12 @@ static Graph widen(const Pair *p, const Cells *spine) {
     bool takes_base = fewer.count < strays.count;
     if (takes_base) graph = wider, strays = fewer;
 
-    List visits = visits_of(&graph);
-    int longest = 0;
-    EACH(visit, visits)
-        if (holds(graph.ends, LOW(visit))) longest = Py_MAX(longest, HIGH(visit));
+    int longest = longest_flow(&graph);
     sort(&strays);
     EACH(stray, strays)
         if (HIGH(stray) > longest) trace_back(p, &graph, stray, &traced);
     if (!traced.count) return graph;
     wider = graph_of(p, spine, takes_base, traced);
-    visits = visits_of(&wider);
-    EACH(visit, visits)
-        if (HIGH(visit) >= WIDTH) return graph; /* it has a cycle */
-    return wider;
+    longest = longest_flow(&wider);
+    return longest >= HIGH(strays.at[strays.count - 1]) && longest < WIDTH ? wider : graph;
 }
