@@ -25,7 +25,9 @@ from tests.monitor import test_model as model
 from tests.monitor.scenes import Sketch
 from tests.support.events import receiving
 
-AT_ONCE = 12  # tries for a change in each step
+AT_ONCE = 40  # tries for a change in each step
+STORM_S = 60  # of faults after each change. It then lasts until a monitor has had its time
+ORDERED = 0.1  # the chance of a round or a pause, in each step of a storm
 REFUSED = 0.2  # of the posts
 
 
@@ -77,7 +79,7 @@ def main() -> int:
     parser.add_argument("directory", type=Path, help="a new one, for the fleet's state and log")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--changes", type=int, default=100)
-    parser.add_argument("--every", type=float, default=60, help="seconds between faults")
+    parser.add_argument("--every", type=float, default=15, help="seconds between faults")
     options = parser.parse_args()
     random, refusals = Random(options.seed), Random(options.seed)
     drawing, shapes = model.draw(random, is_wide=True)
@@ -89,13 +91,18 @@ def main() -> int:
         fleet = Fleet(site, api, hook.url, random)
         site.eventually(lambda: fleet.client.event_page(Query()).monitoring)
         stream = collected(streamed([api]))
-        injector = Injector(fleet.state, fleet.process.pid, options.seed, options.every)
-        striking.enter_context(injector)
+        injectors, storm = list[Injector](), None
 
-        def is_interrupted(is_due: bool) -> bool:
-            if sum(len(each.log) for each in subjects) == options.changes:
-                striking.close()
-            return fleet.is_interrupted(is_due)
+        def is_interrupted(_: bool) -> bool:
+            nonlocal storm
+            changed_at = max((each.log[-1].at_s for each in subjects if each.log), default=0)
+            if fleet.now > changed_at + STORM_S:
+                storm = striking.close()
+            elif not storm:
+                seed = random.getrandbits(32)
+                injectors.append(Injector(fleet.state, fleet.process.pid, seed, options.every))
+                storm = striking.enter_context(injectors[-1])
+            return fleet.is_interrupted(bool(storm) and random.random() < ORDERED)
 
         model.make_changes(fleet, subjects, random, options.changes, is_interrupted, AT_ONCE)
         fleet.events = list(fleet.client.events())
@@ -104,7 +111,8 @@ def main() -> int:
     for name, events in ("stream", stream), ("webhook", posts.values()):
         if [each | {"text": ""} for each in events] != [each | {"text": ""} for each in listed]:
             faults.append(f"the {name} has other events than the API")
-    print(f"{len(injector.faults)} faults:", ", ".join(map(str, injector.faults)))
+    struck = [str(fault) for each in injectors for fault in each.faults]
+    print(f"{len(struck)} faults:", ", ".join(struck))
     print(f"{len(listed)} events; {len(hook.taken) - len(posts)} posts were taken twice")
     print(f"{len(faults)} wrong", *faults, sep="\n  ")
     return bool(faults)

@@ -99,8 +99,10 @@ def test_a_return_during_a_pause_is_first_seen_after_it(tmp_path):
     assert event.last_normal < 70 and event.first_seen >= 180
 
 
-def test_a_link_is_watched_once_the_targets_of_its_flows_are_blocked(tmp_path):
-    drawing = Drawing().link("core A B C").reroute("A B", "A X B", FOR_GOOD_S)
+@pytest.mark.parametrize("is_branch", [False, True])
+def test_a_link_is_watched_once_the_targets_of_its_flows_are_blocked(is_branch, tmp_path):
+    drawing = Drawing().link("core A B C")
+    drawing = drawing.link("A X C") if is_branch else drawing.reroute("A B", "A X B", FOR_GOOD_S)
     scene = Scene(drawing.sites("C e# last#", 2, 20), tmp_path)
     wires = Chart(scene.job, scene.map).wires
     (wire,) = (

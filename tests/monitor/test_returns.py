@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from hopfleet.lab.emulator import Transient
 from hopfleet.lab.emulator.drawing import Drawing
-from hopfleet.lab.emulator.tables import Fate
+from hopfleet.lab.emulator.tables import Fate, Quirk
 from tests.monitor.scenes import FOR_GOOD_S, Scene, next_round
 
 
@@ -110,3 +110,20 @@ def test_a_latency_event_that_was_timed_at_the_last_router_ends(tmp_path):
     assert not watch.run(130)
     edges["delay_s"][is_slow] -= 0.09
     assert [each.state for each in watch.run(260)] == [""]
+
+
+@pytest.mark.parametrize("edit", ["host", "vantage"])
+def test_an_outage_whose_probes_the_job_has_replaced_ends_and_hides_no_other(edit, tmp_path):
+    def as_before(it):
+        return (
+            replace(it, vantage="old") if edit == "vantage" else replace(it, target=it.target + "7")
+        )
+
+    drawing = Drawing().sites("core P e# last#", 2, 2, [Fate.ANSWERS])
+    scene = Scene(drawing.set("last#", quirks=Quirk.REFUSES_UNUSED), tmp_path)
+    (fates := scene.network.prefixes["fate"])[:2] = Fate.DARK
+    (event,) = scene.watch().run(130)
+    watch = scene.watch(events=(replace(event, witnesses=(*map(as_before, event.witnesses),)),))
+    for fate, state in (Fate.ANSWERS, ""), (Fate.DARK, "unreachable"):
+        fates[:2] = fate
+        assert outages(watch.run(100)) == [state]

@@ -7,6 +7,7 @@ from random import Random
 from typing import NamedTuple, TypeAlias
 
 import numpy as np
+from msgspec.structs import replace
 
 from hopfleet.core.addresses import BLOCK_BYTES, Address, parse, text
 from hopfleet.core.events import Witness
@@ -216,12 +217,33 @@ class Baseline:
         """Those whose flows can still be sent. They may be of an earlier map."""
         flow_hops = {}
         for each in witnesses:
-            target, vantage = parse(each.target), self.map.vantage_ids.get(each.vantage, NONE)
-            prefix = int(self.map.longest(keys_of([Prefix(target, 128)]))[0])
-            flow_hop = FlowHop(vantage, prefix, int.from_bytes(target[14:]) << 16 | each.flow, 1)
-            if NONE not in flow_hop and self.allows(np.array([flow_hop], FLOW_HOP))[0]:
+            flow_hop = self._flow_of(each)
+            if self._is_allowed(flow_hop):
                 flow_hops[flow_hop.at(each.hop)] = each
         return flow_hops
+
+    def own_flows_for(self, witnesses: Iterable[Witness]) -> dict[FlowHop, Witness]:
+        """At their prefixes' last hops. The operator may have named another host, which need not
+        answer, or have replaced all their vantages."""
+        flows, own_flows = {self._flow_of(each): each for each in witnesses}, {}
+        is_orphaned = all(it.vantage == NONE or self.sender[it.vantage] == NONE for it in flows)
+        for flow, each in flows.items():
+            vantage = int(self.sender.argmax()) if is_orphaned else flow.vantage
+            if flow.prefix != NONE and self._is_allowed(own := self.own_flow(vantage, flow.prefix)):
+                if self.flows.of_key(*own[:3]).target == parse(each.target):
+                    own = own._replace(key=flow.key)
+                elif each.ending == "reached" and self.end[flow.prefix] != End.REACHED:
+                    each = replace(each, ending="dark")
+                own_flows[own] = each
+        return own_flows
+
+    def _flow_of(self, witness: Witness) -> FlowHop:
+        target, vantage = parse(witness.target), self.map.vantage_ids.get(witness.vantage, NONE)
+        prefix = int(self.map.longest(keys_of([Prefix(target, 128)]))[0])
+        return FlowHop(vantage, prefix, int.from_bytes(target[14:]) << 16 | witness.flow, 1)
+
+    def _is_allowed(self, flow_hop: FlowHop) -> bool:
+        return NONE not in flow_hop and bool(self.allows(np.array([flow_hop], FLOW_HOP))[0])
 
 
 class _Flows(Flows):

@@ -207,11 +207,15 @@ class Links:
         return [self._asker.unblocked(wires.baseline.flows.other(each)) for each in listing]
 
     def _stand_ins(self, wire: int) -> list[FlowHop]:
-        """For witnesses that are blocked or away: flows whose paths have no branch beside it."""
-        baseline = self._wires.baseline
-        far, flow_hops = baseline.address(self._wires.far.item(wire)), self._listing(wire)
-        present = self._asker.present(flow_hops)
-        return [each for each in present if far in baseline.sure(baseline.listed(each)).values()]
+        """For witnesses that are blocked or away: flows whose paths have no branch beside it, or
+        else the same vantages' toward prefixes that are routed alike."""
+        baseline, asker = self._wires.baseline, self._asker
+        far, present = (
+            baseline.address(self._wires.far.item(wire)),
+            asker.present(self._listing(wire)),
+        )
+        sure = [each for each in present if far in baseline.sure(baseline.listed(each)).values()]
+        return sure or asker.present(map(asker.unblocked, self._wires.flow_hops(wire)))
 
     def _standing(self, wire: int) -> list[FlowHop]:
         return [

@@ -53,8 +53,8 @@ class Outages:
         baseline, event = self._baseline, story[-1]
         opened = next((each for each in reversed(story) if each.state), event)
         by_origin = defaultdict[int, dict[FlowHop, Witness]](dict)
-        for at, it in baseline.flow_hops_for(opened.witnesses).items():
-            by_origin[baseline.origin.item(at.prefix)][at.at(baseline.own_flow(*at[:2]).hop)] = it
+        for at, it in baseline.own_flows_for(opened.witnesses).items():
+            by_origin[baseline.origin.item(at.prefix)][at] = it
         for witnesses in by_origin.values():
             known = self._of(first := next(iter(witnesses)))
             if event.is_shared and any(each.reach.lost for each in known):
