@@ -34,6 +34,9 @@ class Aliasing:
         self._listed = {
             a: router.addresses[0] for router in job.inventory for a in router.addresses
         }
+        # A tight router may be listed only by an address that no trace meets, such as its loopback.
+        usual = job.settings.budget.rate
+        self._tight = [it.addresses[0] for it in job.inventory if it.budget.rate < usual]
         self._located: Counter[Address] = Counter()  # addresses of each listed router
         self._unlocated: deque[tuple[Address, int]] = deque()  # and a landmark
         self._locating = 0
@@ -56,6 +59,9 @@ class Aliasing:
             if router := self._listed.get(address):
                 self._located[router] += 1
             if is_identity(address) and not (router and self._located[router] > LISTED_LOCATED):
+                self._unlocated += [(address, landmark) for landmark in range(LANDMARKS)]
+        while self._tight and self._unlocated:
+            if is_identity(address := self._tight.pop()) and not self._located[address]:
                 self._unlocated += [(address, landmark) for landmark in range(LANDMARKS)]
         for _ in range(min(len(self._unlocated), MOST_ECHOES - self._locating)):
             self._locating += 1

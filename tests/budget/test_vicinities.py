@@ -1,0 +1,35 @@
+"""A hub with a way in and a way out for each origin. Its links are those of many routers."""
+
+from dataclasses import replace
+
+from msgspec import structs
+
+from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.lab.emulator.tables import Fragments, PortReply
+from tests.budget.test_guesses import all_fast, play
+from tests.budget.test_hubs import scattered
+from tests.budget.test_overruns import overrun, tally
+
+
+def hub(**traits):
+    drawing = all_fast(Drawing(12, seed=1).sites("core a# hub n# edge#", 16, targets=25))
+    return drawing.set("hub", burst=10, fragments=Fragments.NONE, **traits)
+
+
+def test_an_unlisted_one_that_ignores_probes(tmp_path):
+    drawing = hub(inventory=False, rate=100, echoes=False, port_reply=PortReply.NONE)
+    network = scattered(drawing.network())
+    run = play(network, network.job(), tmp_path, limit_s=45)
+    assert tally(drawing, run, "hub")["requests"] > 300
+    assert not overrun(drawing, run)
+
+
+def test_a_tight_one_that_is_listed_by_one_address(tmp_path):
+    network = scattered((drawing := hub(rate=40)).network())
+    inventory = tuple(
+        structs.replace(it, addresses=it.addresses[:1]) if it.budget.rate == 40 else it
+        for it in network.job().inventory
+    )
+    run = play(network, replace(network.job(), inventory=inventory), tmp_path, limit_s=45)
+    assert tally(drawing, run, "hub")["requests"] > 100
+    assert not overrun(drawing, run)
