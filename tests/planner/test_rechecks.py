@@ -1,5 +1,7 @@
 """Whichever step an outage strikes, the map keeps nothing of it, and calm rounds repeat no work."""
 
+from collections import Counter
+
 import pytest
 
 from hopfleet.lab.emulator import Routers
@@ -76,16 +78,16 @@ def test_lost_replies_in_a_loop_are_no_outage(tmp_path):
     assert not retraced(Round(network, network.job(), tmp_path))
 
 
-@pytest.mark.parametrize("hops", [range(7, 8), range(9, 64)], ids=["at the end", "past the end"])
-def test_a_loop_that_one_probe_meets_leaves_nothing_on_a_path(monkeypatch, tmp_path, hops):
+@pytest.mark.parametrize("nth", range(2, 12, 2))
+def test_a_loop_that_one_probe_of_each_prefix_meets_leaves_nothing(monkeypatch, tmp_path, nth):
     network = Drawing().sites("core a#|b# p# q# edge#", 1, 4).network()
-    draft, met = Routers.draft, []
+    draft, sent = Routers.draft, Counter()
 
     def loop_once(self, vantage, method, target, label, ports, hop_limit, sent_s):
-        if sent_s and not met and target[:8] == network.target(3)[:8] and hop_limit in hops:
-            met.append(hop_limit := 5)
+        if sent_s and hop_limit > 6:
+            sent[target[:6]] += 1
+            hop_limit = 6 - hop_limit % 2 if sent[target[:6]] == nth else hop_limit
         return draft(self, vantage, method, target, label, ports, hop_limit, sent_s)
 
     monkeypatch.setattr(Routers, "draft", loop_once)
     check_whole(Round(network, network.job(), tmp_path))
-    assert met

@@ -30,9 +30,6 @@ from hopfleet.maps.building.omissions import (
     find_missing,
     withdraw_abandoned,
     withdraw_lifted_blocks,
-    withdraw_outdated,
-    withdraw_unheard_ends,
-    withdraw_unsettled_ends,
 )
 from hopfleet.maps.building.own_results import OwnResults
 from hopfleet.maps.building.owners import find_owners
@@ -40,7 +37,7 @@ from hopfleet.maps.building.selection import Selection
 from hopfleet.maps.building.shortfalls import withdraw_short_ends
 from hopfleet.maps.building.spill import Spill
 from hopfleet.maps.building.targets import withdraw_proxied_arrivals, withdraw_replies_past_targets
-from hopfleet.maps.building.verifier import verified_links
+from hopfleet.maps.building.verifier import lossy_starts, verified_links, verify_ends
 from hopfleet.maps.building.watching import with_traces
 from hopfleet.maps.checksums import write_checksums
 from hopfleet.maps.course import course_of
@@ -113,11 +110,10 @@ def build(
         withdraw_abandoned(bare.prefixes, found["abandoned"])
         if cancelled:
             withdraw_lifted_blocks(bare.prefixes, job)
-            withdraw_unsettled_ends(bare.prefixes, found["settled"], found["repeats"])
-            withdraw_outdated(bare.prefixes, found)
+        is_timed = bool(np.isfinite(seconds).any())  # or an earlier release's, with other proofs
+        verify_ends(bare, found, is_timed=is_timed, cancelled=cancelled)
         bare = replace(bare, bases=graded(bare))
-        # The releases that saved no times proved links by other rules.
-        proofs = tally.proofs if np.isfinite(seconds).any() else np.append(tally.proofs, noted)
+        proofs = tally.proofs if is_timed else np.append(tally.proofs, noted)
         links = verified_links(bare.links, proofs)
         pa.default_memory_pool().release_unused()
 
@@ -206,7 +202,6 @@ def _index(
     stand_ins = spines.stand_ins(found["stand_ins"], book)
     identity = compact.identities(found["identities"], book)
     hosts = compact.identities(found["hosts"], book)
-    vouching = pool.submit(withdraw_unheard_ends, prefixes, tally.replies)
     links = judge(tally.sightings, tally.habits, found, book, router, prefixes)
     merges = pool.submit(find_merges, links, tally.replies)
     unsettled = unsettled_gaps(found, book)
@@ -216,9 +211,10 @@ def _index(
     crossings = pool.submit(spines.crossings, begun, onward)
     passages = compact.passages(found["passages"], links, book)
     approaches = begun.result().approaches
-    spines.mend_first_hops(approaches, tally.replies, links, identity, lasted_gaps(found, book))
+    lossy = lossy_starts(approaches, tally.replies, tally.habits)
+    lasted = np.setdiff1d(lasted_gaps(found, book), lossy)
+    spines.mend_first_hops(approaches, tally.replies, links, identity, lasted)
     find_witnesses(tally.replies, approaches)
-    vouching.result()
     seen = tally.seen.copy()
     seen[links.near] = seen[links.far] = True
     index = ix.Index(

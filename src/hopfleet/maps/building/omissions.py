@@ -6,31 +6,17 @@ import numpy as np
 import pyarrow as pa
 
 from hopfleet.core.blocklist import Blocklist
-from hopfleet.core.findings import Ending, Findings
+from hopfleet.core.findings import Ending
 from hopfleet.core.job import Job, Vantage
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, distinct, find, last_rows, search, to_numpy
+from hopfleet.maps.arrays import NONE, Array, distinct, find, last_rows, search
 from hopfleet.maps.building.shortfalls import LEAST_NETWORKS, count_networks
-from hopfleet.maps.hops import outdated_ids
 from hopfleet.maps.inference.walk import chunks, is_complete, walk
 from hopfleet.maps.labels import ending_word, is_traced
 from hopfleet.maps.manifest import Missing
 
 PATHS_TRIED = 32  # of a vantage, before it is said to have no whole one
 USUAL_LOSS = 0.01  # of the trees, in which a healthy vantage's walks may fail or end at a filter
-
-
-def withdraw_unheard_ends(prefixes: ix.Prefixes, replies: ix.Replies) -> None:
-    """A target is traced only if its last hop answered a probe toward it in this round."""
-
-    def ended(some: ix.Replies) -> Array:
-        toward = ix.high(some.key)
-        return np.compress(some.address == prefixes.last_hop[toward], toward)
-
-    heard = np.zeros(len(prefixes.key), bool)
-    heard[replies.keys_of(ended)] = True
-    unheard = is_traced(prefixes.ending) & (prefixes.last_hop != NONE) & ~heard
-    prefixes.ending[unheard], prefixes.last_hop[unheard] = Ending.INCONCLUSIVE, NONE
 
 
 def withdraw_lifted_blocks(prefixes: ix.Prefixes, job: Job) -> None:
@@ -45,27 +31,6 @@ def withdraw_abandoned(prefixes: ix.Prefixes, abandoned: pa.Table) -> None:
     prefix, stands = (column.to_numpy() for column in abandoned.columns)
     prefix = prefix[~(stands & is_traced(prefixes.ending[prefix]))]
     prefixes.ending[prefix], prefixes.last_hop[prefix] = Ending.ABANDONED, NONE
-
-
-def withdraw_unsettled_ends(prefixes: ix.Prefixes, settled: pa.Table, repeats: pa.Table) -> None:
-    """For a cancelled round: until its block is done, a silence, a refusal or a loop may be a
-    stop's or an outage's. It keeps the last router that has answered so far."""
-    is_settled = np.ones(len(prefixes.key), bool)
-    for some, value in zip(*settled.columns, strict=True):
-        is_settled[some.values.to_numpy()] = value.as_py()
-    may_pass = prefixes.ending != Ending.REACHED
-    # A target that answers from behind a silence has a repeat too.
-    may_pass[to_numpy(repeats["prefix"])[to_numpy(repeats["ending"]) == Ending.REACHED]] = True
-    may_pass &= is_traced(prefixes.ending)
-    prefixes.ending[~is_settled & may_pass] = ix.NO_ENDING
-
-
-def withdraw_outdated(prefixes: ix.Prefixes, found: Findings) -> None:
-    """For a cancelled round: the ends and trees that were known to need tracing again."""
-    since, until = (outdated_ids(found[k], len(prefixes.key)) for k in ("outdated", "retraced"))
-    is_due, base = since > until, np.append(prefixes.base, NONE)  # the last of each is for NONE
-    stale = is_due[:-1] | is_due[prefixes.tree] | is_due[base[prefixes.tree]]
-    prefixes.tree[stale], prefixes.ending[stale & is_traced(prefixes.ending)] = NONE, ix.NO_ENDING
 
 
 def find_missing(

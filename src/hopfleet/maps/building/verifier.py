@@ -1,22 +1,85 @@
-"""What a map may state as fact."""
+"""What a map may state as fact: only what this round's saved rows prove, whatever a planner has
+concluded. A link that lacks its proof is doubtful, and such a target is unfinished."""
 
 from dataclasses import replace
 
 import numpy as np
 import pyarrow as pa
 
+from hopfleet.core.findings import Ending, Findings
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import Array, hashed, octets, run_starts, to_numpy
-from hopfleet.maps.hops import flow_hashes
-from hopfleet.maps.sightings import link_key
-from hopfleet.topology import outages
+from hopfleet.maps.arrays import NONE, Array, hashed, octets, run_starts, to_numpy
+from hopfleet.maps.hops import flow_hashes, outdated_ids
+from hopfleet.maps.labels import is_traced
+from hopfleet.maps.sightings import Habits, link_key
+from hopfleet.topology import outages, rules
 
 
 def verified_links(links: ix.Links, proofs: Array) -> ix.Links:
     """Paths are inferred along likely links too, but only those with their own proof are links."""
     lacks_proof = (links.doubt == 0) & ~np.isin(link_key(links.near, links.far, links.gap), proofs)
     return replace(links, doubt=np.where(lacks_proof, np.uint8(ix.UNCONFIRMED), links.doubt))
+
+
+def verify_ends(index: ix.Index, found: Findings, *, is_timed: bool, cancelled: bool) -> None:
+    """Withdraw those that lack their proof. Results that have no times are an earlier release's."""
+    prefixes = index.prefixes
+    unheard = is_traced(prefixes.ending) & (prefixes.last_hop != NONE) & ~_heard(index, is_timed)
+    prefixes.ending[unheard], prefixes.last_hop[unheard] = Ending.INCONCLUSIVE, NONE
+    if cancelled:  # these keep the last router that has answered so far
+        stale = _outdated(prefixes, found)
+        unproved = (stale | _unsettled(prefixes, found)) & is_traced(prefixes.ending)
+        prefixes.tree[stale], prefixes.ending[unproved] = NONE, ix.NO_ENDING
+
+
+def _heard(index: ix.Index, is_exact: bool) -> Array:
+    """By prefix, whether its last hop has answered: to be exact, the named vantage at the named
+    distance. A refusal comes back for every further hop limit too."""
+    prefixes = index.prefixes
+
+    def ended(some: ix.Replies) -> Array:
+        key = some.key[some.address == prefixes.last_hop[ix.high(some.key)]]
+        toward, hop = ix.high(key), ix.hop_of(key)
+        is_refusal = np.isin(key & 0xFF, (Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG))
+        fits = (hop == prefixes.hop[toward]) | is_refusal & (hop > prefixes.hop[toward])
+        fits &= ix.vantage_of(key) == prefixes.vantage[toward]
+        return np.compress(fits | (not is_exact), toward)
+
+    heard = np.zeros(len(prefixes.key), bool)
+    heard[index.replies.keys_of(ended)] = True
+    return heard
+
+
+def _unsettled(prefixes: ix.Prefixes, found: Findings) -> Array:
+    """Until its block is done, a silence, a refusal or a loop may be a stop's or an outage's."""
+    is_settled, repeats = np.ones(len(prefixes.key), bool), found["repeats"]
+    for some, value in zip(*found["settled"].columns, strict=True):
+        is_settled[some.values.to_numpy()] = value.as_py()
+    may_pass: Array = prefixes.ending != Ending.REACHED
+    # A target that answers from behind a silence has a repeat too.
+    may_pass[to_numpy(repeats["prefix"])[to_numpy(repeats["ending"]) == Ending.REACHED]] = True
+    return ~is_settled & may_pass
+
+
+def _outdated(prefixes: ix.Prefixes, found: Findings) -> Array:
+    """By prefix, whether it or its tree was known to need tracing again."""
+    since, until = (outdated_ids(found[k], len(prefixes.key)) for k in ("outdated", "retraced"))
+    is_due, base = since > until, np.append(prefixes.base, NONE)  # the last of each is for NONE
+    stale: Array = is_due[:-1] | is_due[prefixes.tree] | is_due[base[prefixes.tree]]
+    return stale
+
+
+def lossy_starts(approaches: ix.Approaches, replies: ix.Replies, habits: Habits) -> Array:
+    """The keys of the gaps with which paths begin, and inside which their vantage has heard a
+    router that loses replies. No count of unanswered probes proves those."""
+    first = np.flatnonzero((approaches.near == NONE) & (approaches.gap > 0))
+    key, gap = approaches.key[first], approaches.gap[first]
+    heard = replies.sent_by(np.flatnonzero(rules.is_limited(habits.lost, habits.asked_again)))
+    nearest = np.full(1 << 16, np.inf)  # by vantage
+    np.minimum.at(nearest, replies.vantage(heard), replies.hop(heard))
+    gaps = link_key(approaches.near[first], ix.low(key), gap)
+    return np.compress(nearest[ix.high(key) >> 8] <= gap, gaps)
 
 
 def refuted_replies(hops: pa.Table) -> Array:
