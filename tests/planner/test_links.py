@@ -1,12 +1,14 @@
 """Links that few flows cross, or that an address alone does not tell, in virtual time."""
 
 from collections import Counter
+from itertools import pairwise
 
 import pytest
 
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Hashed, Source
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
+from tests.support.known import known_issue
 from tests.support.lab import tiny
 from tests.support.scripted import Round, Script
 
@@ -97,3 +99,15 @@ def test_a_bundle_is_found_that_few_addresses_lead_to(tmp_path):
     drawing.widen("core a", 8).widen("fork b", 7).widen("rare join", 16)
     network = drawing.set("core fork", hashed=Hashed.SOURCE).network()
     assert Round(network, network.job(), tmp_path).score.links.recall.share == 1
+
+
+@known_issue("A bundle that few pairs cross")
+def test_and_so_are_those_that_one_flow_in_thousands_takes(tmp_path):
+    drawing = Drawing(1)
+    for n in range(3):
+        for near, far in pairwise([f"in{n}", f"fork{n}", f"turn{n}", f"rare{n}"]):
+            drawing.link(f"{near} {far}").link(f"{near} join{n}").widen(f"{near} join{n}", 15)
+        drawing.link(f"rare{n} join{n}").widen(f"rare{n} join{n}", 16)
+        drawing.sites("core in# join# edge#", targets=1)
+    network = drawing.network()
+    assert Round(network, network.job(), tmp_path).score.links.recall.share >= 0.99

@@ -1,10 +1,7 @@
 """Whichever step an outage strikes, the map keeps nothing of it, and calm rounds repeat no work."""
 
-from collections import Counter
-
 import pytest
 
-from hopfleet.lab.emulator import Routers
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Hashed
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
@@ -76,18 +73,3 @@ def test_lasting_silences_outdate_nothing_and_are_waited_for_once(tmp_path, trai
 def test_lost_replies_in_a_loop_are_no_outage(tmp_path):
     network = Drawing(6, loss=0.02).sites("core a# b# edge#", 12, 2, [Fate.LOOP]).network()
     assert not retraced(Round(network, network.job(), tmp_path))
-
-
-@pytest.mark.parametrize("nth", range(2, 12, 2))
-def test_a_loop_that_one_probe_of_each_prefix_meets_leaves_nothing(monkeypatch, tmp_path, nth):
-    network = Drawing().sites("core a#|b# p# q# edge#", 1, 4).network()
-    draft, sent = Routers.draft, Counter()
-
-    def loop_once(self, vantage, method, target, label, ports, hop_limit, sent_s):
-        if sent_s and hop_limit > 6:
-            sent[target[:6]] += 1
-            hop_limit = 6 - hop_limit % 2 if sent[target[:6]] == nth else hop_limit
-        return draft(self, vantage, method, target, label, ports, hop_limit, sent_s)
-
-    monkeypatch.setattr(Routers, "draft", loop_once)
-    check_whole(Round(network, network.job(), tmp_path))

@@ -1,0 +1,31 @@
+"""Replies that a moment's loop may have drawn are asked for again, an outage later."""
+
+import pyarrow as pa
+import pytest
+
+from hopfleet.core.addresses import parse
+from hopfleet.planner.changes.strays import Strays
+from hopfleet.topology.outages import OUTAGE_S, REFUTING
+from tests.planner.test_rare_ways import planted
+from tests.support.maps import Sketch, ip
+
+PATH = [1, 2, 3, 4, 5]
+
+
+@pytest.mark.parametrize(
+    ("vantage", "hop", "router", "repeats"),
+    [(0, 3, 3, 0), (0, 5, 3, REFUTING), (1, 17, 3, REFUTING), (1, 5, 30, REFUTING)],
+    ids=["in its place", "too far", "past the end", "no link leads to it"],
+)
+def test_an_odd_reply_gets_enough_repeats_to_refute_it(vantage, hop, router, repeats):
+    sketch, way = Sketch(), " ".join(map(ip, PATH))
+    sketch.route(0, 0, PATH, time=0.0, step="span")
+    sketch.hop(vantage, 0, hop, router, time=0.0, step="census")
+    prober, tracer, _ = planted(lambda _: way, way, vantages=2)
+    tracer.proving.follow([(parse(ip(k)), parse(ip(k + 1)), 0, False) for k in PATH[:-1]])
+    strays = Strays(tracer, prefixes=1)
+    for name, read in ("hops", strays.read), ("ends", strays.read_ends):
+        read(pa.concat_tables(batch[name] for batch in sketch.batches() if name in batch))
+    prober.run(strays.ask_again())
+    sent = [(flow.vantage, k.hop_limit, k.time >= OUTAGE_S) for flow, k in prober.sent]
+    assert sent == [(vantage, hop, True)] * repeats
