@@ -285,3 +285,14 @@ def test_a_pair_that_lost_a_branch_which_only_its_neighbour_showed_is_not_the_sa
     old.link([2, 4, 5, 7, 9])
     new.probe(0, 0, [1, 2, 3, 8, 9], flow=1)
     assert all(changes(built(tmp_path, old, new), (0, 0), (0, 1)))
+
+
+def test_a_pair_beside_a_diamonds_lost_side_is_not_the_same(tmp_path):
+    old, new = (traced([1, 2, 3, 8, 9], [1, 2, 3, 8, 19], [1, 2, 3, 8, 29]) for _ in range(2))
+    old.link([2, 4, 8])
+    for flow in range(1, 4):  # so many pass for a tree without the other side
+        old.probe(0, 1, [1, 2, 3, 8, 19], flow=flow)
+    for prefix_, last in (0, 9), (2, 29):
+        old.probe(0, prefix_, [1, 2, 4, 8, last], flow=1)
+        new.probe(0, prefix_, [1, 2, 3, 8, last], flow=1)
+    assert changes(built(tmp_path, old, new), (0, 0), (0, 1)) == [["branch"], ["unconfirmed"]]

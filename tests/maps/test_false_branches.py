@@ -305,3 +305,10 @@ def test_a_loop_that_only_one_probe_met_leaves_nothing_on_a_path(tmp_path, hop, 
     for _ in range(10):
         sketch.probe(0, 0, [*path, None], time=began + 50)
     assert path_of(sketch.build(tmp_path), 0, 0) == "1! 2! 3! 4! 5!"
+
+
+@known_issue("A path turns back")
+def test_a_path_that_passes_its_last_hop_by_an_alias_that_nothing_suggests(sketch, tmp_path):
+    sketch.route(0, 0, [1, 60, 5, 4])
+    graft(sketch, 1, 0, [5, 61])
+    assert path_of(sketch.build(tmp_path), 0, 1) == "1 60"

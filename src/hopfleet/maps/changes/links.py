@@ -3,7 +3,7 @@
 import numpy as np
 
 from hopfleet.maps import index as ix
-from hopfleet.maps.arcs import rows_at
+from hopfleet.maps.arcs import arcs_between, far_of, near_of, rows_at
 from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, hashed, search, spans
 from hopfleet.maps.changes.alignment import Alignment, Side
 from hopfleet.maps.changes.moves import have_moved
@@ -43,6 +43,17 @@ class Missing:
         self.absent, self.unsought = rows[is_absent], rows[~is_absent]
         self.proofs = proofs[is_absent]  # a flow that has left each, or NONE
         self._keys, self._unsought = keys[is_absent], keys[~is_absent]  # in order
+        self._side, self._sides = side, _other_sides(side, self.absent)
+
+    def may_have_served(self, ways: Ways) -> Array:
+        """By pair: whether it takes one side of a diamond that has an absent link on the other. No
+        map has all of a pair's branches."""
+        router, (firsts, ends) = self._side.map.possible_routers, self._sides
+        passed = distinct(ix.pair_key(ways.pair, router[ways.address]))
+        steps, rows = rows_at(firsts, ix.pair_key(router[ways.near], router[ways.address]))
+        return ways.pairs_with(
+            steps[find(passed, ix.pair_key(ways.pair[steps], ends[rows])) != NONE]
+        )
 
     def places(self, ways: Ways) -> Array:
         """For each step, the position of its link in `absent`, or NONE."""
@@ -50,6 +61,19 @@ class Missing:
 
     def are_unsought(self, ways: Ways) -> Array:
         return np.asarray(find(self._unsought, link_key(ways.near, ways.address, ways.gap)) != NONE)
+
+
+def _other_sides(side: Side, rows: Array) -> Array:
+    """Of the diamonds that begin with one of these links: the key of the first two routers, in
+    order, above the last."""
+    index, router, links = side.index, side.map.possible_routers, side.index.links.take(rows)
+    if not len(index.forks.key):
+        return np.zeros((2, 0), np.int64)
+    arcs = arcs_between(index, links.near, links.far, links.gap)
+    keys = index.forks.key[np.isin(index.forks.arc, arcs)]
+    first = index.arcs.key[ix.high(keys)]
+    first = ix.pair_key(router[near_of(first)], router[far_of(first)])
+    return np.unique([first, router[ix.low(keys)]], axis=1)
 
 
 def _lacking(side: Side) -> Array:

@@ -101,6 +101,7 @@ class Comparison:
         )
         is_open = ~(lost.has_shared_way | gained.has_shared_way | self._is_guess(lost, gained))
         is_open |= ~is_whole | self._is_untested(lost) | self._is_untested(gained)
+        is_open |= self.missing[old].may_have_served(was) | self.missing[new].may_have_served(now)
         rtt_ms, has_other_time, may_have_other_time = compare_times(was, now, is_rerouted)
         kinds: dict[Kind, Array] = {
             "path": is_rerouted & is_apart,
