@@ -81,9 +81,10 @@ class Strays:
     async def _ask(self, sent: Sent) -> None:
         prober, sent = self._prober, sent._replace(purpose=Purpose.SAMPLE)
         await prober.until(outages.due(sent.time))
-        likely = sent.responder
-        for times in 1, outages.REFUTING - 1:
-            asked = (repeat(prober, sent, [(likely, 0.9)], sent.prefix) for _ in range(times))
-            for result in await prober.tasks.gather(asked):
-                if not result or (likely := result.responder) == sent.responder:
-                    return
+        footprint = [(sent.responder, 0.9)]
+        for _ in range(outages.REFUTING):  # in turn, as a silence may be a drained bucket's
+            result = await repeat(prober, sent, footprint, sent.prefix)
+            if not result or result.responder == sent.responder:
+                return
+            if result.responder:
+                footprint = [(result.responder, 0.6), (sent.responder, 0.3)]
