@@ -1,10 +1,39 @@
 # Small maps miss links that only one or two vantages cross
 
-Open. Two simulated rounds of `operators` missed the gate for links, and neither fork that was examined is a per-packet balancer's.
+Known from our own rounds. Partly fixed, and still open. All figures are from single runs in virtual time.
 
-| seed | links | most of those missed | who crosses the pair of routers that was examined |
+| `operators` seed | links | most of those missed | who crosses the pair of routers that was examined |
 |---|--:|---|---|
 | 114 | 1,491 of 1,513 | 18 in the core, most of them one bundle | two vantages, toward one engineered route of 16 prefixes |
 | 502, with 1,000 prefixes | 1,022 of 1,039 | 16 inside one origin | one vantage, whose gateway is in that origin, toward 13 prefixes |
 
-A small map has so few links that one such place is over 1% of them. No fix was tried. [Links](../links.md#small-maps) has the earlier attempts.
+A small map has so few links that one such place is over 1% of them. [Links](../links.md#small-maps) has the earlier attempts.
+
+## Causes and fixes
+
+**A reply's price was relative to the hottest router's load,** however small that was. So no search looked for a branch beside a core. A search now pays by the load itself, until that is 180 s.
+A drawn network with 14 bundles that one pair each crosses went from 62% of its links to 100, 99.5, 100 and 95.9% on four seeds. With 90 s, the first had 91.7%.
+Only short rounds gain by this: beside the busiest routers of a long one, searches are as sparing as before.
+
+**Each flow that was aimed at a rare router went to a new address.** Many balancers hash only addresses, so such flows now reuse those that have got there.
+
+## What failed
+
+Seed 114's bundle takes 1 in 390 of two vantages' flows, behind three balancers.
+
+| `operators` 114 | links | hot load | seconds |
+|---|--:|--:|--:|
+| before | 98.88% | 4,743 | 285 |
+| the price by load, and the closing proofs | 98.55% | 8,957 | 433 |
+| and five times the patience with rare routers; not kept | 98.81% | 9,036 | 469 |
+| the price by a load of 90 s, and addresses reused | 98.55% | 5,198 | 324 |
+
+The third found one link of the bundle. The last never met the router before it. Seed 502 was not run again.
+
+## Test
+
+The three tests of bundles in `tests/planner/test_links.py`. The last is expected to fail.
+
+## Cost
+
+The second row: a small round's hot load about doubles, and it can take half as long again.

@@ -23,9 +23,12 @@ Two addresses are of different routers if both answer Echo Requests, and only on
 
 Calling an address shared if it follows both ends of a link gave the same nodes on all six maps, with more code. It was left out.
 
-## What is left
+## Routers that answer alike
 
-Two such routers that answer alias probes alike are still joined.
+Those stay apart if each has a next router that the other lacks, and one tree passes both. Routing follows the destination, so aliases would each lead to both.
+Comparing the trees' written steps failed, as a router that few vantages pass has none.
+
+On one `small` round under churn, that also parted 3 of 95 pairs of true aliases, whose paths then borrow fewer branches. It sends no probes.
 
 ## Test
 
