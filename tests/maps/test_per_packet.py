@@ -6,6 +6,7 @@ from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Hashed
 from tests.maps.test_false_branches import graft, take_turns
 from tests.planner.test_path_ends import play
+from tests.support.known import known_issue
 from tests.support.maps import Sketch, path_of
 
 
@@ -48,3 +49,10 @@ def test_every_path_crosses_per_packet_branches_of_two_lengths(tmp_path):
         drawing = Drawing(seed=seed).sites("core x join k edge#", 2, 3).link("x s t join")
         drawing.set("s t", silent=True).set("x", hashed=Hashed.PACKET)
         assert play(drawing, tmp_path / str(seed), seed).score.paths.accuracy.share > 0.95
+
+
+@known_issue("a small map can miss a gate")
+def test_a_silent_router_after_branches_of_two_lengths_is_listed(tmp_path):
+    drawing = Drawing().sites("core x join quiet k edge#", 2, 3).link("x s t join")
+    drawing.set("quiet", silent=True).set("x", hashed=Hashed.PACKET)
+    assert play(drawing, tmp_path).score.paths.accuracy.share > 0.95
