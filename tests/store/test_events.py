@@ -24,7 +24,13 @@ class Leader(events.EventWriter):
 
     def __init__(self, cluster, epoch, webhook=None):
         chain = cluster.client(f"leader{epoch}").events(epoch)
-        super().__init__(SimpleNamespace(webhook=webhook, credentials=None), chain, lambda: True)
+        self.told = 0
+        super().__init__(
+            SimpleNamespace(webhook=webhook, credentials=None),
+            chain,
+            lambda: True,
+            lambda: self.told,
+        )
         self.running = asyncio.create_task(self.until_fenced())
 
     async def until_fenced(self):
@@ -165,3 +171,19 @@ async def test_a_webhook_gets_no_events_from_while_there_was_none(cluster, monke
         leader = Leader(cluster, epoch, webhook)
         assert await leader.takes(change(epoch))
     assert leader.saved.backlog == 1
+
+
+async def test_nor_after_snapshots_that_an_agent_tells_of(cluster):
+    await (await cluster.start()).settle()
+    assert await (leader := Leader(cluster, 1)).takes(change("kept"))
+    snapshots = [cluster.back_up(index) for index in range(3)]
+    assert await leader.takes(change("lost"))
+    cluster.crash()
+    for index, snapshot in enumerate(snapshots):
+        cluster.restore(index, snapshot)
+    await (await cluster.start()).settle()
+    for epoch in 2, 3:
+        (leader := await Leader(cluster, epoch).ready()).told = 7
+        assert await leader.takes(change(epoch))
+    kept, first, second = (each.id for each in leader.saved.events)
+    assert kept == 1 and 2 < first == second - 1

@@ -31,13 +31,22 @@ log = logging.getLogger(__name__)
 
 
 class EventWriter:
-    """For one leader's tenure. `saved` holds only what a majority has."""
+    """For one leader's tenure. `saved` holds only what a majority has.
 
-    def __init__(self, config: Config, chain: Chain, leads: Callable[[], bool]) -> None:
+    `lost_edition` tells of disks that have gone back, which leaves them in their generation.
+    """
+
+    def __init__(
+        self,
+        config: Config,
+        chain: Chain,
+        leads: Callable[[], bool],
+        lost_edition: Callable[[], int] = lambda: 0,
+    ) -> None:
         self.saved = EventLog()
         self.is_ready = False
         self.leads = leads
-        self._config, self._chain = config, chain
+        self._config, self._chain, self._lost_edition = config, chain, lost_edition
         self._entries = 0
         self._waiting: asyncio.Queue[tuple[LogEntry, asyncio.Future[None]]] = asyncio.Queue()
         self._grown = asyncio.Event()
@@ -92,9 +101,10 @@ class EventWriter:
         if chain.is_broken:
             log.error("some events are damaged on every replica; the ids skip past them")
         generation = await chain.restored_as()
-        if chain.is_broken or (generation and generation.isdisjoint(saved.generation)):
+        is_restored = generation and generation.isdisjoint(saved.generation)
+        if chain.is_broken or is_restored or self._has_gone_back(saved):
             saved.latest = max(saved.latest, int(IDS_PER_S * time.time()))
-            saved.generation = generation
+            saved.generation, saved.lost_edition = generation, self._lost_edition()
         if not self._config.webhook:
             saved.delivered = None
         elif saved.delivered is None:
@@ -105,6 +115,9 @@ class EventWriter:
             self._readings.setdefault(pair, (time.monotonic() - ages_s[pair], reading))
         await chain.begin(await asyncio.to_thread(encoded, saved))
         self.saved, self._entries = saved, 0
+
+    def _has_gone_back(self, saved: EventLog) -> bool:
+        return self._lost_edition() not in (0, saved.lost_edition)
 
     async def _save(self, record: LogEntry) -> None:
         """By way of `_write`, so that a failure ends the tenure and not only one call."""
@@ -123,7 +136,7 @@ class EventWriter:
                 done.cancel()
 
     async def _append(self, record: LogEntry) -> None:
-        if not self._chain.link or self._entries >= LINK_ENTRIES:
+        if not self._chain.link or self._entries >= LINK_ENTRIES or self._has_gone_back(self.saved):
             await self._take_over()
         if record.delivered is None:
             record = self.saved.entry_for(record.events, record.readings)

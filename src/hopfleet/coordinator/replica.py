@@ -322,7 +322,9 @@ class _Replica:
         log.info("leading in epoch %d", tenure.epoch)
         self._leader = leader = Leader(self._view, tenure, self._children)
         chain = self._view.store.events(tenure.epoch)
-        self._events = EventWriter(self._config, chain, lambda: leader.leads)
+        self._events = EventWriter(
+            self._config, chain, lambda: leader.leads, lambda: leader.lost_edition
+        )
         try:
             await together(
                 [leader.run(), self._events.run(), self._crew.rebalance(), keep(), stay_fit()]

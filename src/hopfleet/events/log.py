@@ -46,6 +46,7 @@ class EventLog(msgspec.Struct):
     delivered: int | None = None  # the last id that the webhook has taken, while there is one
     dropped: int = 0  # events that left its queue untaken
     generation: frozenset[int] = frozenset()  # of the fleet, as of the last restore that it knows
+    lost_edition: int = 0  # the same for disk snapshots
     # By subject: those of the further origins that an open, shared event stands for.
     joined: dict[str, list[Witness]] = {}
     astray: dict[str, Reading] = {}  # the last of each watched pair that is not as it should be
