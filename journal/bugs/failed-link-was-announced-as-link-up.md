@@ -20,4 +20,4 @@ routers, but not on all, nor for a loopback. A missed failure is worse than an a
 `test_a_shorter_standby_is_no_good_news` in `tests/monitor/test_links.py`.
 
 ## Cost
-A new link that takes all flows of an old one gives `link_down` for that, where it gave `link_up` if it shortened the way. `test_a_new_link_is_no_failure_of_those_that_it_relieves` shows it.
+A new link that takes all flows of an old one gives `link_down` for that, where it gave `link_up` if it shortened the way. The event [now says so](emptied-link-was-said-to-be-down.md).

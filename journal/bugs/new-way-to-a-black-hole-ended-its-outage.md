@@ -16,4 +16,4 @@ A first fix compared only the hop of the stop, and was never reached while the m
 `test_a_new_way_to_the_router_that_drops_ends_no_outage` in `tests/monitor/test_returns.py`.
 
 ## Cost
-No new kind of probe. Two cases with dark targets still cannot be told: a return by a shorter way that meets no mapped address past the stop leaves the outage open, and a detour to the black hole that is as long as the whole mapped path closes it.
+No new kind of probe. Two cases with dark targets needed [a later fix](dark-outage-was-judged-by-length.md).

@@ -1,0 +1,25 @@
+# A link that a better route had emptied was said to be down
+
+The benchmark of monitoring found it.
+
+## How it showed
+A new link took all flows off `A X B`, and the event said that `X B` "is down". A failed link out of a diamond into a loopback was blamed on the link before it.
+
+## Cause
+No flow crosses an idle link or a failed one. The link out of the diamond was ruled out because its near address had gone too, even if the link to that address still answered.
+
+## Fix
+The far address is traced before a link is named. A router keeps its direct route to a working link, so a probe that it turns aside proves a failure, as does dropped traffic.
+Without such proof the event has `may_be_idle`, and says so. A link that answers such a probe no longer rules out the next one.
+That probe now counts only if it is answered right after the near router: a silent router on the way round had passed for the link itself.
+
+Two cases stay undecided, and have `may_be_idle`:
+
+- No route crosses the last link before the ways rejoin. Its far address answers by the new way whether the link works or not, in the emulator and on routers that keep the address of a link without carrier. Giving `rerouted` there would hide real failures.
+- If no alias probe tells the routers of a diamond apart, they are one node, and a failed link of a bundle gives the same packets.
+
+## Test
+The tests of `may_be_idle`, and "out of a diamond into a loopback", in `tests/monitor/test_changes.py`. The diamond there now has listed routers.
+
+## Cost
+Up to 12 probes before a `link_down`, four in a row. Events have one more field.
