@@ -19,7 +19,7 @@ Two cases stay undecided, and have `may_be_idle`:
 - If no alias probe tells the routers of a diamond apart, they are one node, and a failed link of a bundle gives the same packets.
 
 ## Test
-The tests of `may_be_idle`, and "out of a diamond into a loopback", in `tests/monitor/test_changes.py`. The diamond there now has listed routers.
+The tests of `may_be_idle`, and "out of a diamond of listed routers into a loopback", in `tests/monitor/test_changes.py`. The two undecided cases are expected failures there.
 
 ## Cost
 Up to 12 probes before a `link_down`, four in a row. Events have one more field.

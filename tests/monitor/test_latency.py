@@ -35,3 +35,10 @@ def test_a_fall_before_the_monitors_first_timing_is_an_event(fate, tmp_path):
     for step_s, is_open in (-0.01, True), (0.01, False):
         network.edges["delay_s"] += step_s
         assert [(it.kind, bool(it.state)) for it in watch.run(130)] == [("latency", is_open)]
+
+
+def test_a_last_hop_that_has_become_prompt_since_the_round_is_an_event(tmp_path):
+    drawing = Drawing().sites("core e# last#", 2, 2, [Fate.DARK]).set("last0", late_s=0.1)
+    scene = Scene(drawing, tmp_path, watched=((0, 0),))
+    scene.network.routers["late_s"] = 0
+    assert [each.kind for each in scene.watch().run(130)] == ["latency"]
