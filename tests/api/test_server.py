@@ -13,11 +13,13 @@ import jsonschema
 import pytest
 from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
+from typer.testing import CliRunner
 
 from hopfleet.api import access, event_routes, routes
 from hopfleet.api.backend import SavedMaps
 from hopfleet.api.history import MAX_SAMPLES, Recorder
 from hopfleet.api.library import Lane, SharedLookup
+from hopfleet.cli import app
 from hopfleet.client import Client
 from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.events.render import since_mapped
@@ -285,3 +287,26 @@ def test_a_path_says_when_it_cannot_tell_its_events(url, fleet, has_leader):
     route = Client(url).path("v0", prefix(0))
     assert route.events_unknown != has_leader
     assert ("cannot tell" in "".join(since_mapped(route))) != has_leader
+
+
+def test_an_unknown_pair_in_a_later_request_is_an_error_before_any_line(url, tmp_path, monkeypatch):
+    monkeypatch.setattr("hopfleet.client.MAX_PATHS", 1)
+    (pairs := tmp_path / "pairs.csv").write_text(
+        f"vantage,prefix\nv0,{prefix(0)}\nv9,{prefix(0)}\n"
+    )
+    result = CliRunner().invoke(app, ["path", f"--api={url}", f"--pairs={pairs}", "--json"])
+    assert result.exit_code and not result.stdout
+
+
+def test_a_replica_that_nobody_asked_keeps_the_events_when_the_leader_is_lost(serve, fleet):
+    async def until_caught_up(query):
+        if is_lost.is_set():
+            raise HopfleetError("no leader")
+        is_lost.set()
+        return await events(query)
+
+    fleet.report(change(1, near=ip(2), far=ip(7)))
+    events, fleet.events, is_lost = fleet.events, until_caught_up, threading.Event()
+    url = serve(fleet)
+    assert is_lost.wait(20)
+    assert [each.id for each in Client(url).path("v0", prefix(1)).events] == [1]

@@ -44,6 +44,7 @@ def test_any_last_hop_is_one_that_answered(tmp_path, seed):
         assert detailed_route(map_, "v1", line.prefix).hops
 
     hops = pa.concat_tables(batch["hops"] for batch in sketch.batches() if "hops" in batch)
+    hops = hops.combine_chunks()  # a filter takes seconds over chunks of one row
     for n in range(PAIRS):
         results = results_in(hops.filter((pc.field("vantage") == 1) & (pc.field("prefix") == n)))
         answer = live_trace("v1", results[0].target, results)

@@ -24,7 +24,8 @@ class Feed:
         self._backend = backend
         self._events: deque[Event] = deque(maxlen=MAX_KEPT)
         self._asking: asyncio.Task[None] | None = None
-        self._asked_at = self._answered_at = -math.inf
+        self._asked_at = self._answered_at = self._whole_at = -math.inf
+        self._is_behind = False
         self._room = asyncio.Semaphore(MAX_WAITING)
 
     @property
@@ -34,27 +35,33 @@ class Feed:
     async def known(self) -> list[Event]:
         """While the fleet has no leader, those that were known before."""
         now = time.monotonic()
-        if self._asking is None or (self._asking.done() and now > self._asked_at + FRESH_S):
-            self._asking, self._asked_at = asyncio.create_task(self._catch_up()), now
-        if not self._asking.done():
+        is_due = self._is_behind or now > self._asked_at + FRESH_S
+        if self._asking is None or (self._asking.done() and is_due):
+            self._ask()
+        if self._asking and not self._asking.done():
             await asyncio.wait([self._asking], timeout=max(self._asked_at + FRESH_S - now, 0))
         return list(self._events)
 
     async def latest(self) -> tuple[list[Event], bool]:
         """The same, and whether the leader has just confirmed that there are no more."""
-        oldest = time.monotonic() - FRESH_S
-        await self.known()
-        if self._asking and self._answered_at < oldest:
-            left_s = max(self._asked_at + PATIENCE_S - time.monotonic(), 0)
+        began = time.monotonic()
+        for _ in range(2):  # a question that is under way may have left too early
+            if self._asking is None or (self._asking.done() and self._asked_at < began):
+                self._ask()
+            assert self._asking
+            left_s = max(min(self._asked_at, began) + PATIENCE_S - time.monotonic(), 0)
             await asyncio.wait([self._asking], timeout=left_s)
-        return list(self._events), self._answered_at >= oldest
+        return list(self._events), self._whole_at >= began
+
+    def _ask(self) -> None:
+        self._asking, self._asked_at = asyncio.create_task(self._catch_up()), time.monotonic()
+        self._is_behind = False
 
     async def page(self, query: Query) -> Page:
         """From the leader itself. Whoever sees an event there will look for it on a path next."""
         page = await self._backend.events(query)
         self._answered_at = time.monotonic()
-        if page.latest != self._last:
-            self._asked_at = -math.inf
+        self._is_behind |= page.latest != self._last
         return page
 
     @property
@@ -85,5 +92,5 @@ class Feed:
                     elif news:
                         self._events += news
                     else:
-                        self._answered_at = time.monotonic()
+                        self._answered_at = self._whole_at = time.monotonic()
                         return

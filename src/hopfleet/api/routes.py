@@ -67,7 +67,7 @@ RouterName: TypeAlias = Annotated[str, Meta(description="An inventory name, or a
 Subject: TypeAlias = Annotated[str, Meta(description="A router, an AS such as AS1, or a block.")]
 Exact: TypeAlias = Annotated[bool, Meta(description="Never sample, however large the map.")]
 Since: TypeAlias = Annotated[
-    int, Meta(ge=0, description="The other map; 0 for the last whole one.")
+    int, Meta(ge=0, description="The other map; 0 for the default of `diff`.")
 ]
 
 

@@ -95,6 +95,7 @@ class _Server:
 
     async def record(self) -> None:
         while True:
+            await self.feed.known()  # so that paths still have their events when the leader is lost
             try:
                 async with asyncio.timeout(LOOKUP_TIMEOUT_S):
                     status = await self.backend.status()

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from itertools import count, takewhile
 from pathlib import Path
+from tempfile import TemporaryFile
 from typing import TYPE_CHECKING, Annotated, Literal
 
 import msgspec
@@ -84,8 +85,10 @@ def _path_lines(source: Source, pairs: Path) -> Iterator[bytes | memoryview]:
     client, wanted = source.client, read_pairs(pairs)
     if client:
         lines = client.path_lines(_spelled(wanted), source.number)
-        with _blaming(pairs):
-            yield from lines
+        with _blaming(pairs), TemporaryFile() as whole:  # a later request may yet fail
+            whole.writelines(lines)
+            whole.seek(0)
+            yield from iter(lambda: b"".join(whole.readlines(1 << 20)), b"")
         return
     map_ = source.open(lazy=len(wanted.keys) < MANY_PAIRS)
     with _blaming(pairs):
