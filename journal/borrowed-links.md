@@ -57,3 +57,5 @@ and that no flow toward the tree contradicts, 0.5 are true silences in doubt, an
 
 Links miss their gate about as often as paths did. A real demo, seed 61002, had 98.6%: a bundle of 15 lay behind a fork that only one vantage passes toward one tree, and its five flows there all took the other side.
 `plain` 106 and `operators` 114 had 98.7%, from a few unmet forks and an egress that was not paired with one way in. None of this is mended.
+
+Three nats were tried again on eight later maps. Of about 38,000 paths, 41 had a false link into a right router with either number, and up to 0.4 points of branches were lost.

@@ -97,3 +97,12 @@ No probes. On synthetic maps of 500,000 prefixes and 5.8 million replies, under 
 
 Tried, and not kept: a pair is unconfirmed if an absent link leaves its ways and is back on them within two hops. On seed 600502, two failed links left
 10 and 37 changed pairs as the same, with the rule and without it.
+
+Later, one of four networks had 65 such pairs among 651 changed ones.
+
+| a pair is unconfirmed if | still the same | unchanged pairs unconfirmed, at worst | kept |
+|---|--:|--:|---|
+| it passes an absent link's near router, and one to which that link led any tree | 5 | 14% | no |
+| it takes one side of a known diamond whose other side begins with that link | 41 | 0.5%, as before | yes |
+
+`test_a_pair_beside_a_diamonds_lost_side_is_not_the_same` shows it.

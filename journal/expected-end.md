@@ -41,6 +41,6 @@ The end is now plus what the last round still took from as many probes. Within 3
 
 Scaling by this round's pace was left out, as one pause would then multiply the rest. The rule has unit tests only, and was not compared with real rounds.
 
-## No end by pace
+## The end by pace
 
-Time over progress² [was far off](bugs/expected-end-was-a-guess.md), and is gone.
+Time over progress² [was far off](bugs/expected-end-was-a-guess.md), and [time over progress](bugs/first-round-had-no-expected-end.md) replaces it.

@@ -18,7 +18,7 @@ That one, and another on a new network, rested on a reply from another hop of a 
 On seeds 9201 to 9210, three more were left, at a balancer that answers from its ways out. Such an address is now tied to the like ones beside it. None of 23,154 was then false, and the falsely stranded pairs rose from 9,707 to 9,829.
 
 Five new networks followed, seeds 9401 to 9405. Four had none. On the fifth, 15 of 1,819 were false, all at one router. It answers from two parallel ways out, into
-a router with one address, and the budget had not joined them. In the map that is a diamond of two routers. This is still open.
+a router with one address, and the budget had not joined them. In the map that is a diamond of two routers. [A later fix](way-round-at-a-possible-alias.md) covers it.
 
 ## Tried and failed
 Tying a way out to all unlisted addresses beside it doubled the falsely stranded pairs, to 19,807.
