@@ -12,6 +12,8 @@
 
 Stopping the fleet for a forgotten block too would have been shorter. But agents can enforce a block, so the round need not wait for the operator. Agents keep no inventory, which has 80,000 routers.
 
+A tester of the fix found two gaps, both closed: a backup without inputs dropped the cut, and an agent that was upgraded before the replicas never fetched its list's signature.
+
 **Left, without a cure.** Until one agent that heard of it is in touch, [every byte in reach](agents-remember.md#what-is-left-has-no-cure) is as in a fleet that never had the block.
 Waiting for every agent would let one dead machine stop the fleet.
 

@@ -8,6 +8,7 @@
 Grants are left out, so none can let anybody in. `restore` also names the tokens that it brings back. Suspending all tokens was rejected: a backup promises to hold them.
 
 A token still worked for the seconds until the first agent was in touch. So a restored replica accepts none for its first 7 s with a leader, in which running agents return.
+A tester of that fix found that only `access list` waited, since the API reads the store itself. The wait now ends by a mark in the store.
 
 **Left, without a cure.** If no agent that remembers is running, all that the fleet can read is the same as if the token had never been revoked, and then it must work.
 

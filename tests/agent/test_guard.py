@@ -18,7 +18,7 @@ from hopfleet.core.job import Edition
 from hopfleet.inputs import parse_prefix
 from hopfleet.net import Client, Role, Server
 from hopfleet.net.authority import make_credentials
-from hopfleet.relay.calls import KEPT, Blocks
+from hopfleet.relay.calls import BLOCKS, KEPT, Blocks
 from tests.support.network import Switch
 from tests.support.simulated_loop import simulate
 
@@ -115,3 +115,24 @@ def test_a_write_that_failed_is_tried_again(tmp_path):
 
     simulate(run())
     assert Guard(tmp_path / "agents" / "oslo").memory.version == 7
+
+
+def test_a_list_from_before_an_upgrade_gets_its_signature(tmp_path):
+    async def run():
+        switch, history = Switch(), History()
+        blocks = Blocks(Edition(2), msgspec.msgpack.encode([PREFIXES["b"]]))
+        old, new = Server(switch.network("a")), Server(switch.network("a"))
+        old.handle(BLOCKS, lambda enquiry, _: None if enquiry.edition else blocks)
+        view = SimpleNamespace(state=SimpleNamespace(history=history, latest_round=1))
+        blocklists.Blocklists(view, lambda _: asyncio.sleep(0, blocks), seals_of("ours")).mount(new)
+        relay, guard = Client(switch.network("oslo", Role.AGENT), "a:1"), Guard(tmp_path / "oslo")
+        running = asyncio.create_task(guard.run(lambda: [relay]))
+        guard.hear(history)
+        for server in old, new:
+            await server.listen("a:1")
+            await asyncio.sleep(20)
+            server.close()
+        running.cancel()
+
+    simulate(run())
+    assert live(None, 1, "a", beside=tmp_path / "oslo")[0] == "ab"

@@ -1,12 +1,15 @@
 """A restored fleet hears its agents before it accepts a token."""
 
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 
+from hopfleet.coordinator.backend import FleetBackend
 from hopfleet.coordinator.revocations import Revocations
 from hopfleet.coordinator.seals import Seals
 from hopfleet.net.authority import make_credentials
+from tests.store.test_backups import back_up, restore
 from tests.support.simulated_loop import simulate
 from tests.support.store import stalls
 
@@ -17,13 +20,19 @@ def test_only_after_a_restore_do_tokens_wait_for_the_agents(cluster, is_restored
     seals = Seals(cluster.root, "revocations")
 
     async def scenario():
-        revocations = Revocations((await cluster.start()).client(), seals, is_restored)
+        await (await cluster.start()).settle()
+        if is_restored:
+            backup = await back_up(cluster)
+            cluster.crash()
+            await restore(cluster, backup)
+        revocations = Revocations(cluster.client(), seals)
+        api = SimpleNamespace(_view=SimpleNamespace(store=cluster.client()))
         has_leader = asyncio.Event()
         running = asyncio.create_task(revocations.run(has_leader.is_set))
-        assert await stalls(revocations.are_known.wait()) == is_restored
+        assert await stalls(FleetBackend.access(api)) == is_restored
         has_leader.set()
-        assert await stalls(revocations.are_known.wait(), 5) == is_restored
-        assert not await stalls(revocations.are_known.wait(), 5)
+        assert await stalls(FleetBackend.access(api), 5) == is_restored
+        assert not await stalls(FleetBackend.access(api), 5)
         running.cancel()
 
     simulate(scenario())

@@ -89,6 +89,15 @@ def test_disks_that_went_back_unseen_keep_the_block_too(fleet, at_replicas):
         assert fleet.state.unchecked or fleet.blocks(BLOCKED)
 
 
+def test_refused_starts_store_a_followers_files_only_once(fleet):
+    fleet.edit("b", *LIFTS["block"])
+    for _ in range(3):
+        with pytest.raises(InputError):
+            fleet.start()
+    staged = (sorted(each.iterdir()) for each in (fleet.root / "jobs").iterdir())
+    assert len({tuple(file.read_bytes() for file in each) for each in staged}) == 2
+
+
 def test_advice_to_reload_says_what_that_would_lift(fleet):
     fleet.edit("a", *LIFTS["block"])
     with pytest.raises(InputError, match=f"round reload.*unblock {BLOCKED}"):

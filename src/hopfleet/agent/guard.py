@@ -129,17 +129,23 @@ class Guard:
 
     async def _follow(self, relays: Callable[[], Sequence[Client]]) -> NoReturn:
         while True:
+            keeps_asking = self._kept() or not self._is_signed
             with suppress(TimeoutError):
-                await asyncio.wait_for(self._has_news.wait(), REPORT_S if self._kept() else None)
+                await asyncio.wait_for(self._has_news.wait(), REPORT_S if keeps_asking else None)
             await _with_any(relays(), self._ask, self._has_news)
 
     async def _ask(self, relay: Client) -> None:
         if (history := self._heard) is None:
             return
         enquiry = Enquiry(history, self._list.edition.id if self._list else None, self._kept())
+        enquiry.is_signed = self._is_signed
         if blocks := await _fetch(relay, enquiry):
             await self._take(blocks, is_forgotten=False)
         self._checked = history
+
+    @property
+    def _is_signed(self) -> bool:
+        return self._list is None or bool(self._list.signature)
 
     def _kept(self) -> tuple[Kept, ...]:
         if self._list is None:
@@ -155,7 +161,7 @@ class Guard:
             try:
                 await asyncio.to_thread(_write, self._path, stored)
             except OSError as error:
-                log.warning("the blocklist is not on disk yet: %s", error)
+                log.warning("the blocklist will not outlast this process yet: %s", error)
                 with suppress(TimeoutError):
                     await asyncio.wait_for(self._has_changed.wait(), REWRITE_S)
                 self._has_changed.set()

@@ -83,7 +83,7 @@ class FleetBackend:
         return leader
 
     async def access(self) -> list[Entry]:
-        return list((await self._view.store.access()).values())
+        return list((await self._view.store.settled_access()).values())
 
     async def events(self, query: Query) -> Page:
         return await reporting.ask_leader(self._view, reporting.READ, query)

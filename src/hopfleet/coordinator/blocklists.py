@@ -82,7 +82,8 @@ class Blocklists:
             reading = self._reading = asyncio.create_task(self._read_and_sign(state.latest_round))
         if not (await asyncio.wait([reading], timeout=PATIENCE_S))[0]:
             raise Unavailable("the blocklist is being read")
-        if (blocks := reading.result()) and blocks.edition.id != enquiry.edition:
+        held = enquiry.edition if enquiry.is_signed else None
+        if (blocks := reading.result()) and blocks.edition.id != held:
             piece = blocks.prefixes[enquiry.offset : (end := enquiry.offset + PIECE_BYTES)]
             return Blocks(blocks.edition, piece, end >= len(blocks.prefixes), blocks.signature)
         self._kept[peer.name] = enquiry.kept

@@ -98,6 +98,8 @@ async def resume(config: Config, replica: str, epoch: int, state: State) -> Load
     """The stored job may come from a backup, so take up the edits that a round's start would."""
     loader = _Loader(config, replica, state)
     saved = await loader.saved() if state.unchecked else None
+    if saved is None and state.lost_budgets and state.phase is Phase.PUBLISHED:
+        return await loader.stage(None, await loader.wanted(None, asked=False), epoch)
     if saved is None:
         return Loaded(state.round, state.schedule, None)
     survey = await loader.survey(saved.standing, only_needs=None)
@@ -183,7 +185,7 @@ def _read_files(config: Config, replica: str) -> Job:
         fingerprint(copy.parts),
         current.schedule,
         parts=copy.parts,
-        seen={replica: copy},
+        seen={replica: replace(copy, age_s=0.0)},  # so that the same files are staged only once
         rules=RULES,
     )
     return dataclasses.replace(job, standing=standing)

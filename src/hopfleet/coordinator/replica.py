@@ -35,7 +35,6 @@ from hopfleet.coordinator.state import LEADER, STATE_KEY, Duty, Seat, decode_sta
 from hopfleet.coordinator.status import gather_identities, gather_status
 from hopfleet.coordinator.stored_set import store_list
 from hopfleet.coordinator.view import View
-from hopfleet.core.access import Entry
 from hopfleet.core.directory import Directory
 from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.job import Copy
@@ -102,8 +101,7 @@ class _Replica:
         self._roster = Roster(config, name, self._view.network, Basis.ADMITTED)
         self._growth = Growth(config, self._roster)
         seals = partial(Seals, config.credentials)
-        is_restored = self._roster.own.generation.is_restored
-        self._revocations = Revocations(self._view.store, seals("revocations"), is_restored)
+        self._revocations = Revocations(self._view.store, seals("revocations"))
         read = partial(self._aside, "blocklist", read_blocks)
         self._blocklists = Blocklists(self._view, read, seals("blocklists"))
         self._dismissal: str | None = None
@@ -133,7 +131,7 @@ class _Replica:
         server.handle(calls.FORECAST, self._forecast)
         server.handle(calls.LEADS, lambda *_: bool(self._leader and self._leader.leads))
         server.handle(calls.COMMAND, lambda command, _: self._command(command))
-        server.handle(calls.ACCESS, self._access)
+        server.handle(calls.ACCESS, lambda entry, _: change_access(view.store, entry))
         server.handle(calls.TAKE_INPUTS, lambda *_: self._as_leader(Leader.take_inputs))
         await server.listen(self._me.address)
         with closing(store):
@@ -194,11 +192,6 @@ class _Replica:
             revocations=self._revocations.checksum,
             forgotten=tuple(self._blocklists.forgotten),
         )
-
-    async def _access(self, wanted: Entry | None, _peer: Peer) -> list[Entry]:
-        if wanted is None:
-            await self._revocations.are_known.wait()
-        return await change_access(self._view.store, wanted)
 
     async def _health(self) -> calls.Health:
         directory = self._config.store_dir(self._name)

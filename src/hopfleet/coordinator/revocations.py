@@ -23,12 +23,9 @@ log = logging.getLogger(__name__)
 
 
 class Revocations:
-    def __init__(self, store: Store, seals: Seals, is_restored: bool) -> None:
+    def __init__(self, store: Store, seals: Seals) -> None:
         self.checksum: int | None = None  # of what an agent should have
         self._store, self._seals = store, seals
-        self.are_known = asyncio.Event()  # no token may be accepted before
-        if not is_restored:
-            self.are_known.set()
 
     def mount(self, server: Server) -> None:
         server.handle(REVOCATIONS, self._exchange)
@@ -38,7 +35,7 @@ class Revocations:
         while True:
             self.checksum = zlib.crc32(_revoked((await self._store.access()).values()))
             if (announced_s := announced_s + FOLLOW_S * is_announced()) > RETURN_S:
-                self.are_known.set()
+                await self._store.settle_access()
             await asyncio.sleep(FOLLOW_S)
 
     async def _exchange(self, kept: bytes, peer: Peer) -> bytes:

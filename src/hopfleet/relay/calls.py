@@ -63,6 +63,7 @@ class Enquiry(msgspec.Struct):
     edition: int | None = None  # of the blocklist that it has whole
     kept: Annotated[tuple[Kept, ...], msgspec.Meta(max_length=MAX_KEPT)] = ()
     offset: int = 0  # of the piece that it wants
+    is_signed: bool = True  # not if it has its list from an earlier release
 
 
 class Blocks(msgspec.Struct):

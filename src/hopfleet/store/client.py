@@ -159,6 +159,18 @@ class Store:
         await self._merge(Marks(access={each.key: each for each in changed}))
         return self._marks.access
 
+    async def settled_access(self) -> dict[str, Entry]:
+        """The same, once a restored fleet has heard from its agents. Tokens are judged by these."""
+        while True:
+            entries = await self.access()
+            if self._marks.reminded >= self._marks.founded:
+                return entries
+            await asyncio.sleep(RETRY_S)
+
+    async def settle_access(self) -> None:
+        if self._marks.reminded < self._marks.founded:
+            await self._merge(Marks(reminded=self._marks.founded))
+
     async def add_editions(self, editions: Collection[int]) -> None:
         await self._merge(Marks(editions=last_editions(editions)))
 

@@ -130,6 +130,7 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     backups: frozenset[int] = frozenset()  # that backup's checksum
     elders: frozenset[int] = frozenset()  # the names of the generations before the backup's
     founded: int = 0  # Unix time in ns at which a restore began it, but after any that it knew
+    reminded: int = 0  # `founded`, once agents have had the time to hand revocations back
     addresses: frozenset[str] = frozenset()  # at which its replicas have run, in any generation
     # These two belong to a call, and are not kept.
     meant_for: frozenset[int] = frozenset()  # the names that the caller knows, if any
@@ -159,6 +160,7 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
             backups=self.backups | other.backups,
             elders=self.elders | other.elders,
             founded=max(self.founded, other.founded),
+            reminded=max(self.reminded, other.reminded),
             addresses=self.addresses | other.addresses,
         )
         for marks in self, other:
