@@ -15,6 +15,7 @@ Each entry gives a problem, the options that were tried, and their figures at th
 - [Two alias relations](aliases.md)
 - [Pieces that no vote merges](hosts.md)
 - [Proving routers apart, in place of capping all that share a /48](positions.md)
+- [An account for all that may lie in one place](vicinities.md)
 - [Learning a limit only from drops](limits-from-drops.md)
 - [Where a tight router lies](placing-tight-routers.md)
 - [Tight routers among fast ones](tight-routers-among-fast-ones.md)

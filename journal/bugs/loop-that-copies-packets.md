@@ -9,3 +9,6 @@ Refusing deep probes would have needed a new case in the census, the sample, wat
 
 ## Test
 `tests/budget/test_bunched_errors.py`: 2,148 to 55,186 drops before, and 0 to 54 after. A link that triples packets dropped 3,983, and now none, in 488 s for 226.
+
+## Still open
+The 54 drops come from one probe: a round's first, with a hop limit of 17. No pacing can prevent that. Every prefix would have to be climbed hop by hop, through routers that bear 50 probes a second.

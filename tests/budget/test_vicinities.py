@@ -5,10 +5,11 @@ from dataclasses import replace
 from msgspec import structs
 
 from hopfleet.lab.emulator.drawing import Drawing
-from hopfleet.lab.emulator.tables import Fragments, PortReply
+from hopfleet.lab.emulator.tables import Fate, Fragments, PortReply
 from tests.budget.test_guesses import all_fast, play
 from tests.budget.test_hubs import scattered
 from tests.budget.test_overruns import overrun, tally
+from tests.support.known import known_issue
 
 
 def hub(**traits):
@@ -33,3 +34,14 @@ def test_a_tight_one_that_is_listed_by_one_address(tmp_path):
     run = play(network, replace(network.job(), inventory=inventory), tmp_path, limit_s=45)
     assert tally(drawing, run, "hub")["requests"] > 100
     assert not overrun(drawing, run)
+
+
+@known_issue("A last hop whose replies return by many ways")
+def test_an_unlisted_last_hop_whose_echoes_come_back_by_chains_of_five_lengths(tmp_path):
+    drawing = Drawing(12, seed=1)
+    for site in range(80):
+        chain = " ".join(["core", *(f"c#x{hop}" for hop in range(1 + site % 5)), "hub"])
+        drawing.sites(chain, targets=25, fates=[Fate.DARK, Fate.UNREACHABLE, Fate.LOOP])
+    all_fast(drawing).set("hub", inventory=False, rate=100, burst=10, fragments=Fragments.NONE)
+    network = scattered(drawing.network())
+    assert not overrun(drawing, play(network, network.job(), tmp_path, limit_s=20))

@@ -11,6 +11,7 @@ from hopfleet.shard.discovery import DARK_S, Discovery
 from hopfleet.shard.gauges import Gauges
 from hopfleet.shard.outlook import Outlook
 from hopfleet.shard.requests import Request
+from tests.support.known import known_issue
 
 TARGET = bytes([0x20, 1]) + bytes(14)
 OUTLOOK = Outlook(Drawing().sites("core edge").network().job(), Gauges(8))
@@ -64,6 +65,16 @@ def test_a_silence_speaks_only_for_its_own_way_and_only_for_a_while():
         later = Request()
         later.flow, later.hop_limit, later.flags, later.footprint = flow, 21, 0, ()
         assert discovery.holds(later) == bool(now)
+
+
+@known_issue("A dark address that begins to need neighbour discovery")
+def test_a_silence_frees_no_more_probes_than_a_last_hop_could_refuse_at_once():
+    discovery = Discovery(OUTLOOK)
+    discovery.take_silence(first := crowd(discovery)[0])
+    later = [Request() for _ in range(20)]
+    for request in later:
+        request.flow, request.hop_limit, request.flags, request.footprint = first.flow, 21, 0, ()
+    assert sum(not discovery.holds(each) for each in later) < OUTLOOK.usual.burst
 
 
 def test_a_late_refusal_costs_a_second_slot_before_any_bunch_has_shown():

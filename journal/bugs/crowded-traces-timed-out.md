@@ -1,0 +1,25 @@
+# Many live traces to one address timed out
+
+An independent test found this in [the guard for neighbour discovery](host-went-down-after-answering.md), which caused it.
+
+## Cause
+- Silent hops after unlisted routers of one /48 all took the same three places, for 3.3 s each.
+- A trace asked ever further hops while its earlier ones were still waiting for a place.
+- A dead address refused two probes in 3 s, and 64 traces had 60 s.
+
+## Fix
+When other traces hold one up, a scout goes all the way. If it is not refused late, each router has places of its own for 5 s.
+A trace looks further only once its last look has been sent. Live traces keep three places, and one that has had to take turns gets 105 s.
+
+An unlisted last hop with many ingresses can hold more if it filters the scout's vantage, or if the host goes down within those 5 s.
+
+## Also
+A last hop that filters some vantages could still be overrun in rounds. There too, a silence now frees only its own vantage until nine agree.
+
+A dark address that begins to need discovery within 5 s of a silence stays open. Its probes look the same until they are refused. With no silence counting, a dark prefix that 600 vantages watch would take over an hour.
+
+## Test
+`tests/budget/test_hosts_going_down.py`, `tests/shard/test_discovery.py`.
+
+## Cost
+A scout for each crowded address, at most every 3.3 s. A trace that fails can take 45 s longer to say so.
