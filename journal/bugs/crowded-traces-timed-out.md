@@ -8,7 +8,8 @@ An independent test found this in [the guard for neighbour discovery](host-went-
 - A dead address refused two probes in 3 s, and 64 traces had 60 s.
 
 ## Fix
-When other traces hold one up, a scout goes all the way. If it is not refused late, each router has places of its own for 5 s.
+When other traces hold one up, a scout goes all the way. If no router answers it, each router has places of its own for 5 s. Otherwise all unlisted ones share three.
+At first a refused scout counted too, and each /48 had three places. An independent test then drew 9 to 21 drops.
 A trace looks further only once its last look has been sent. Live traces keep three places, and one that has had to take turns gets 105 s.
 
 An unlisted last hop with many ingresses can hold more if it filters the scout's vantage, or if the host goes down within those 5 s.

@@ -94,3 +94,19 @@ def test_a_few_filtered_vantages_do_not_speak_for_the_others(prefix):
     for each in requests[:3]:
         discovery.take_silence(each)
     assert sum(not discovery.holds(each) for each in requests[3:]) == 3
+
+
+def test_unlisted_addresses_share_their_places_until_a_scout_gets_past_all_routers():
+    discovery, requests = Discovery(OUTLOOK), [Request() for _ in range(9)]
+    for vantage, request in enumerate(requests):
+        uplink = bytes([0x20, 2, vantage]) + bytes(13)
+        edge = Result(0, Method.UDP, TARGET, 0, 5, Outcome.TIME_EXCEEDED, uplink)
+        request.flow = Flow(vantage, Method.UDP, TARGET, 0, results={5: edge})
+        request.hop_limit, request.flags, request.footprint = 6, 0, ()
+    scout = requests.pop()
+    assert sum(not discovery.holds(each) for each in requests) == 3
+    [scout.flow], scout.hop_limit = discovery.scouts, 64
+    discovery.release(scout)
+    assert not discovery.tick(0.1)
+    discovery.take_passage(scout)
+    assert discovery.tick(0.2) == requests[3:]

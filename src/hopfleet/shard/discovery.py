@@ -11,7 +11,7 @@ import math
 from collections import deque
 from typing import TypeAlias
 
-from hopfleet.core.addresses import BLOCK_BYTES, Address
+from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import ALIAS, LATE_S
 from hopfleet.core.findings import NO_PREFIX
 from hopfleet.core.probes import MAX_HOP_LIMIT, Result
@@ -27,6 +27,7 @@ LOOK_S = 0.09  # between two looks for places that silences have left
 DARK_VANTAGES = 9  # whose silences speak for all, since the last hop may filter a few
 DARK_S = 5.0  # for which a silence counts
 
+_UNLISTED = b"unlisted"
 _Last: TypeAlias = (
     tuple[Address, int] | None
 )  # the router before a probe's hop, and the hops between
@@ -71,7 +72,6 @@ class Discovery:
         if request in (sent := self._sent.get(lane := getattr(request, "lane", b""), [])):
             sent.remove(request)
             self._answered[lane] = None
-        self._take_scout(request)
 
     def is_crowded(self, flow: Flow) -> bool:
         """Whether probes toward its target take turns."""
@@ -116,7 +116,7 @@ class Discovery:
             self._dark[_stretch(request.flow, last)] = self._now + DARK_S
             self._freed[self._lane(request)] = None
             self._unanswered.setdefault(request.flow.target, set()).add(request.flow.vantage)
-        self._take_scout(request)
+        self.take_passage(request)
 
     def take_hop(self, flow: Flow, hop: int) -> None:
         """A Time Exceeded."""
@@ -127,8 +127,8 @@ class Discovery:
 
     def _lane(self, request: Request) -> bytes:
         """Names the probes that one router may hold together. A live trace goes hop by hop, so its
-        silences in one network need not hold up the traces that are in another. Unlisted addresses
-        of one network may all be the last hop's, which matters unless a scout has just got past."""
+        silences after one router need not hold up the traces that are at another. Unlisted
+        addresses may all be the last hop's, which matters unless a scout has just got past."""
         if (flow := request.flow).prefix != NO_PREFIX or not flow.results:
             return flow.target
         if not (last := self._last_before(request)):
@@ -137,19 +137,20 @@ class Discovery:
         is_own = self._outlook.is_listed(last[0]) or (
             is_scouted and toward(flow) not in self._needed
         )
-        return flow.target + (last[0] if is_own else last[0][:BLOCK_BYTES])
+        return flow.target + (last[0] if is_own else _UNLISTED)
 
     def _scout(self, request: Request, sent: list[Request]) -> None:
         """If other traces hold it up, find out whether the address needs discovery at all."""
         flow = request.flow
-        if len(request.lane) != len(flow.target) + BLOCK_BYTES or toward(flow) in self._needed:
+        if request.lane != flow.target + _UNLISTED or toward(flow) in self._needed:
             return
         is_due = self._scouting.get(flow.target, 0.0) <= self._now
         if is_due and any(each.flow.vantage != flow.vantage for each in sent):
             self._scouting[flow.target] = self._now + LATE_S
             self.scouts.append(flow.again())
 
-    def _take_scout(self, request: Request) -> None:
+    def take_passage(self, request: Request) -> None:
+        """No router has answered it."""
         if request.hop_limit == MAX_HOP_LIMIT and (target := request.flow.target) in self._scouting:
             self._scouted[target] = self._now + DARK_S
             self._freed |= {lane: None for lane in self._waiting if lane.startswith(target)}

@@ -89,6 +89,7 @@ class Witness:
         self._discovery.release(request)
         if not router:
             self._outlook.take_passage(request, is_answered=True)
+            self._discovery.take_passage(request)
             if (last := self._shadows.take_host(flow, result)) and last.responder:
                 self._take_last_hop(flow, last.responder)
         if router and not (request.footprint and request.footprint[0][0] == router):
