@@ -28,6 +28,8 @@ The last step is a guess toward more load. A hub that stays in pieces is held un
 The third probably chained most routers without Echoes into one vicinity, which would guard nothing once it had grown. The fourth was kept. Its round also had a second vantage for every last hop, and 18% more replies.
 `small` 1 took 266 s for 255 on `operators`, and 487 s with every router ignoring probes and the large keeper.
 
+An independent test drew 150 unlisted last hops at one site. On real processes they took 276 s, against 140 s at 478ac3b1, and 595 s with one of them listed at 20 a second.
+
 ## What is left
 
 - Hubs of 150 or 240 egresses without Echoes, where each is seen by one vantage. They peaked at 216 and, under the third rule, 211.

@@ -13,11 +13,13 @@ A Port Unreachable from the target was a host's, and free. A refusal from a new 
 
 ## Fix
 Every fourth such error of an origin, and later every 64th, is followed by a probe that expires at the same hop. The others are charged in turn to what the last 16 found.
-Alias probes to untied addresses on an origin's LANs share 20 a second, for every 2,048 targets.
+Alias probes to untied addresses on targets' LANs share 20 a second, for every 2,048 targets.
+
+A second independent test gave each prefix an origin of its own, and drew 2,077 drops. Each origin's first refusal is now sampled, and is charged meanwhile as other origins' were.
 
 Charging all of an origin's hosts to one account needs no probe, but would take hours for 200,000 that answer.
 
-The first errors are still free, which is why the warm round used its whole budget. So are those of an origin with fewer than four, and of a target that has no other address.
+The first errors are still free, which is why the warm round used its whole budget. So are the Port Unreachables of an origin with fewer than four, and of a target that has no other address. That test overran a router of 20 a second so, at peaks of 57 and 48. This is open.
 
 ## Test
 `tests/budget/test_gateways.py`. Without the charge, its three routers drop 257 to 1,634.

@@ -2,20 +2,28 @@
 
 import pytest
 
-from hopfleet.core.probes import Outcome
+from hopfleet.core.probes import Method, Outcome, Result
 from hopfleet.lab.emulator import routers
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate
 from hopfleet.lab.simulator import run
+from hopfleet.planner.probing import Flow
+from hopfleet.shard.gateways import Gateways
+from hopfleet.shard.gauges import Gauges
+from hopfleet.shard.outlook import Outlook
 from tests.budget.test_guesses import play
 from tests.budget.test_overruns import all_listed, overrun, tally
+from tests.support.known import known_issue
 
 GATEWAY = b"\xfe" * 8
 
 
-@pytest.mark.parametrize("fate", [Fate.ANSWERS, Fate.UNREACHABLE, Fate.LATE_UNREACHABLE])
-def test_they_are_charged_to_it(tmp_path, monkeypatch, fate):
-    drawing = all_listed(Drawing(4).sites("core a|b|c|d edge", 1, 2_000, [fate]))
+@pytest.mark.parametrize(
+    ("fate", "origins"),
+    [(Fate.ANSWERS, 1), (Fate.UNREACHABLE, 1), (Fate.LATE_UNREACHABLE, 1), (Fate.UNREACHABLE, 200)],
+)
+def test_they_are_charged_to_it(tmp_path, monkeypatch, fate, origins):
+    drawing = all_listed(Drawing(4).sites("core a|b|c|d edge", origins, 2_000 // origins, [fate]))
     network = drawing.set("core a b c d", rate=1_000, burst=100).set("edge", echoes=True).network()
     [edge] = drawing.routers("edge")
 
@@ -35,6 +43,15 @@ def test_they_are_charged_to_it(tmp_path, monkeypatch, fate):
     own = {network.target(n) for n in range(2_000)}
     site = {target[:4] for target in own}
     monkeypatch.setattr(run, "Routers", Gateway)
-    played = play(network, network.job(), tmp_path, limit_s=60)
+    played = play(network, network.job(), tmp_path, limit_s=60 if origins == 1 else 15)
     assert tally(drawing, played, "edge")["requests"] > 300
     assert not overrun(drawing, played)
+
+
+@known_issue("A router that holds small origins' targets")
+def test_the_only_answer_from_an_origin_is_charged_too():
+    job = Drawing().sites("core edge", 1, 1).network().job()
+    target = bytes(job.targets.address[0])
+    answer = Result(0, Method.UDP, target, 0, 9, Outcome.UNREACHABLE, target)
+    gateways = Gateways(None, Outlook(job, Gauges(3)), job.targets)
+    assert gateways.behind(Flow(0, Method.UDP, target, 0, 0), answer)

@@ -2,7 +2,8 @@
 
 A router may hold the target's address in each prefix that it serves, or refuse from its address on
 each LAN. No two such errors have one sender. So a sample of an origin's is followed by a probe
-that expires at the same hop, and the others are charged as those turned out.
+that expires at the same hop, and the others are charged as those turned out. A router may serve
+many small origins, so the refusals of one without a sample are charged as the latest others' were.
 """
 
 from collections import Counter, defaultdict, deque
@@ -29,6 +30,7 @@ class Gateways:
         self._found: defaultdict[bytes, deque[Address | None]] = defaultdict(
             lambda: deque(maxlen=KEPT_SAMPLES)
         )
+        self._firsts: deque[Address | None] = deque(maxlen=KEPT_SAMPLES)  # of origins' refusals
         self._sampled: set[int] = set()  # prefixes
 
     def behind(self, flow: Flow, error: Result) -> Address | None:
@@ -42,12 +44,16 @@ class Gateways:
         self._errors[kind := self._outlook.origin(flow) + bytes([is_host])] += 1
         count = self._errors[kind]
         is_due = not count % (FIRST_STEP if count <= FIRST_STEP * KEPT_SAMPLES else LATER_STEP)
+        is_due |= count == 1 and not is_host
         if is_due and flow.purpose is not None and flow.prefix not in self._sampled:
             self._sampled.add(flow.prefix)
             self._prober.tasks.spawn(self._sample(kind, flow, error))
         if found := self._found.get(kind):
             return found[count % len(found)]
-        return None if is_host else shadow(kind, 0)
+        if is_host:
+            return None
+        self._firsts.rotate()
+        return self._firsts[0] if self._firsts else shadow(b"gateway", 0)
 
     async def _sample(self, kind: bytes, flow: Flow, error: Result) -> None:
         own = replace(flow, results={}, purpose=Purpose.LINK, rank=SAMPLE_RANK)
@@ -58,10 +64,14 @@ class Gateways:
             own.target = flow.target[:15] + bytes([flow.target[15] ^ self._other(flow.prefix)])
         else:
             return
+        router = None
         for asked in [self._prober.probe(own, hop, (), ("gateway",)) for hop in hops if hop]:
             if (result := await asked) and result.outcome is Outcome.TIME_EXCEEDED:
-                return self._found[kind].append(self._outlook.spender(own, result))
-        self._found[kind].append(None)
+                router = self._outlook.spender(own, result)
+                break
+        if kind not in self._found and error.responder != flow.target:
+            self._firsts.append(router)
+        self._found[kind].append(router)
 
     def _other(self, prefix: int) -> int:
         """The bits to change for another address. ::1 must not become the routers' anycast."""

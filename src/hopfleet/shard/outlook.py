@@ -44,7 +44,7 @@ SURE = 0.85
 SLIGHT = 0.04
 RECENT_PROBES = 8
 LAN_BYTES = 8
-LANS_PER_TRIAL = 2_048  # or a large origin's alias probes would take many hours
+LANS_PER_TRIAL = 2_048  # or a large round's alias probes would take many hours
 
 _ECHOES = frozenset({Method.ICMP, Method.TOO_BIG, Method.BIG_ECHO})
 _TIME_EXCEEDED, _ALIAS = Outcome.TIME_EXCEEDED, Purpose.ALIAS  # an enum is slow to ask
@@ -229,19 +229,19 @@ class Outlook:
         return not expired_from(request.flow, request.hop_limit)
 
     def _lans_beside(self, address: Address) -> bytes | None:
-        """A name for all addresses on the LANs of an origin's targets that nothing has tied."""
+        """A name for all addresses on the LANs of neighbouring targets that nothing has tied."""
         if self._gauges.identities.get(address, address) != address or address in self._listed:
             return None
-        lans, prefixes = self._lans
+        lans = self._lans
         at = int(lans.searchsorted(lan := np.uint64(int.from_bytes(address[:LAN_BYTES]))))
         if at == len(lans) or lans[at] != lan:
             return None
-        return self._origin(int(prefixes[at]), address) + (at // LANS_PER_TRIAL).to_bytes(4)
+        return b"LAN" + (at // LANS_PER_TRIAL).to_bytes(4)
 
     @cached_property
-    def _lans(self) -> tuple[Array, Array]:
-        """The targets', in order, and a prefix of each."""
-        return np.unique(self._addresses.view(">u8")[:, 0].astype(np.uint64), return_index=True)
+    def _lans(self) -> Array:
+        """The targets', in order."""
+        return np.unique(self._addresses.view(">u8")[:, 0].astype(np.uint64))
 
     def _is_tight(self, router: Address) -> bool:
         return self._listed.get(router, self.usual).rate < self.usual.rate
