@@ -12,7 +12,7 @@ That vantage's packets came by ways of several lengths. So the routers beside th
 
 ## Fix
 
-Sightings by vantages that have seen the gap's near router waver do not count against a steady vantage's, unless the router has a learned limit.
+Sightings by vantages that have seen the gap's near router waver do not count against a steady vantage's, unless the router has a learned limit. Built again, that map has the 11 links across the gap that it had doubted.
 
 ## Test
 
