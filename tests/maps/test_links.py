@@ -255,3 +255,10 @@ def test_a_proof_stands_though_its_prefix_is_traced_again(tmp_path, outdated):
     sketch.link([1, 2])
     sketch.add("outdated", 0, outdated)
     assert verdicts(sketch, tmp_path) == {(1, 2, 0): None}
+
+
+def test_and_though_its_flow_later_takes_a_detour_for_a_while(tmp_path):
+    sketch = traces(Sketch(), *[[1, 2]] * 10, [None, 1], [None, 2], time=1.7e9)
+    sketch.link([1, 2])
+    sketch.add("outdated", 0, next(sketch.ids))
+    assert verdicts(sketch, tmp_path) == {(1, 2, 0): None}

@@ -14,15 +14,23 @@ PATH = [1, 2, 3, 4, 5]
 
 @pytest.mark.parametrize(
     ("vantage", "hop", "router", "repeats"),
-    [(0, 3, 3, 0), (0, 5, 3, REFUTING), (1, 17, 3, REFUTING), (1, 5, 30, REFUTING)],
-    ids=["in its place", "too far", "past the end", "no link leads to it"],
+    [
+        (0, 3, 3, 0),
+        (0, 5, 3, REFUTING),
+        (1, 17, 3, REFUTING),
+        (1, 6, 50, REFUTING),
+        (1, 5, 30, REFUTING),
+    ],
+    ids=["in its place", "too far", "past the end", "just past it", "no link leads to it"],
 )
 def test_an_odd_reply_gets_enough_repeats_to_refute_it(vantage, hop, router, repeats):
     sketch, way = Sketch(), " ".join(map(ip, PATH))
     sketch.route(0, 0, PATH, time=0.0, step="span")
+    sketch.hop(1, 0, 5, 50, time=0.0, step="census")
     sketch.hop(vantage, 0, hop, router, time=0.0, step="census")
     prober, tracer, _ = planted(lambda _: way, way, vantages=2)
     tracer.proving.follow([(parse(ip(k)), parse(ip(k + 1)), 0, False) for k in PATH[:-1]])
+    tracer.proving.follow([(parse(ip(4)), parse(ip(50)), 0, False)])
     strays = Strays(tracer, prefixes=1)
     for name, read in ("hops", strays.read), ("ends", strays.read_ends):
         read(pa.concat_tables(batch[name] for batch in sketch.batches() if name in batch))

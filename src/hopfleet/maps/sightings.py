@@ -31,7 +31,7 @@ class Sightings(NamedTuple):
 
     key: Array  # link_key
     weight: Array  # or 0, if too little even for a pair that is not suspect
-    repeats: Array  # that of its replies alone, while no other router answered between them
+    repeats: Array  # the weight of each end's longest run of replies, whatever was lost
     silences: Array  # the fewest unanswered probes at a hop between its ends
     scrambled: Array  # neither end was steady, and one had several responders
     expired: Array  # the far end got a packet whose hop limit had run out
@@ -125,14 +125,15 @@ class _Hops:
         runs = run_starts(key)
         lengths = np.diff(runs, append=len(key))
         runs, lengths = runs[responder[runs] != NONE], lengths[responder[runs] != NONE]
-        is_turn = np.diff(key[runs], prepend=-1) != 0
+        spell = (np.diff(key[runs], prepend=-1) != 0).cumsum()  # until another responder's reply
+        in_a_row = np.bincount(spell, lengths)[spell]
         by_reply = key[runs].argsort(kind="stable")
         runs, lengths = runs[by_reply], lengths[by_reply]
         firsts = run_starts(key[runs])
         self.reply_hop, self.responder = row[runs[firsts]], responder[runs[firsts]]
         self.expired = answers.expired[order[runs[firsts]]]
         self.times = np.add.reduceat(lengths, firsts)
-        self.is_unbroken = np.add.reduceat(is_turn[by_reply], firsts) == 1
+        self.in_a_row = np.maximum.reduceat(in_a_row[by_reply], firsts)
         self.since = ids[runs[firsts]]
         self.until = np.maximum.reduceat(ids[runs + lengths - 1], firsts)
         self.responders = np.bincount(self.reply_hop, minlength=len(starts))
@@ -177,9 +178,7 @@ class _Hops:
         )
         weight = np.zeros(len(pair), np.int64)
         weight[counts] = bits * (bits >= rules.weight_needed(rules.is_patchy(near_lost + far_lost)))
-        repeats = np.zeros(len(pair), np.int64)
-        steady = overlap & self.is_unbroken[a] & self.is_unbroken[b]
-        repeats[steady] = rules.weight(self.times[a[steady]] - 1, 0, self.times[b[steady]] - 1, 0)
+        repeats = rules.weight(self.in_a_row[a] - 1, 0, self.in_a_row[b] - 1, 0) * overlap
         return Sightings(
             key=link_key(self.responder[a], self.responder[b], (far - near - 1)[pair]),
             weight=weight,

@@ -89,7 +89,7 @@ class Survey:
         )
         self._repairs.answers.read(hops := originals(saved["hops"]))
         self._lacking, self._strays = LackingProofs(tracer, hops), Strays(tracer, len(job.targets))
-        self._strays.read(hops)
+        self._strays.read(saved["hops"])
         self._strays.read_ends(saved["ends"])
         self._unread, self._read_at = [_NO_HOPS], prober.now
         self._is_mapped = self._is_repairing = False
@@ -170,6 +170,7 @@ class Survey:
             await tracer.pairings.finish()
             await tracer.tasks.gather([self._recheck(), self._prove(), self._appeal()])
             await self._read_now()
+            await self._strays.ask_again()  # which those may have drawn
             while self._is_repairing:
                 await self._prober.sleep(constants.REPRICE_S)
                 await self._read_now()
@@ -204,12 +205,12 @@ class Survey:
         if "hops" in batch:
             self._unread.append(batch["hops"])
         if (until := self._prober.now - READ_S) >= self._read_at:
-            hops = originals(pa.concat_tables(self._unread).combine_chunks())
+            self._strays.read(hops := pa.concat_tables(self._unread).combine_chunks())
+            hops = originals(hops)
             self._unread, self._read_at = [_NO_HOPS], self._prober.now
             self._rechecks.read(hops, until)
             self._repairs.answers.read(hops)
             self._lacking.read(hops)
-            self._strays.read(hops)
             self._is_repairing = self._repairs.advance()
             self._gaps.strike()
 

@@ -9,7 +9,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from hopfleet.core.findings import Ending, Purpose
+from hopfleet.core.findings import NO_PREFIX, RECHECK, Ending, Purpose
 from hopfleet.core.probes import MAX_HOP_LIMIT, Outcome
 from hopfleet.maps.arrays import Array, hashed, octets, to_numpy
 from hopfleet.planner import constants
@@ -19,6 +19,7 @@ from hopfleet.planner.tracing.tracer import Tracer
 from hopfleet.topology import outages
 
 RARE = 8  # replies alike, at most
+_LOOKING_PAST_ENDS = pa.array(["census", RECHECK])
 
 
 class Strays:
@@ -41,7 +42,7 @@ class Strays:
         field = pc.field
         counts = (field("outcome") == Outcome.TIME_EXCEEDED.value) & (field("hop_limit") > 1)
         counts &= (field("responder") != field("target")) & (field("purpose") == Purpose.MAP.value)
-        if not (hops := hops.filter(counts).combine_chunks()):
+        if not (hops := hops.filter(counts & (field("prefix") != NO_PREFIX)).combine_chunks()):
             return
         vantage, hop = to_numpy(hops["vantage"]), to_numpy(hops["hop_limit"])
         is_far = self._distances.have_looped(hops, vantage, SHORTEST_TURN)
@@ -49,9 +50,9 @@ class Strays:
         slot = (hashed(vantage * is_far, hop * is_far, *address) >> 24) % SLOTS
         slots, times = np.unique(slot, return_counts=True)
         self._counts[slots] = np.minimum(self._counts[slots] + times, RARE + 1)
-        is_early = to_numpy(pc.equal(hops["step"], "census"))  # its prefix has no end yet
-        rows = hops.select([*Sent._fields, "outcome"]).append_column("slot", pa.array(slot))
-        self._suspects.append(rows.filter(is_early | (self._counts[slot] <= RARE)))
+        is_of_end = to_numpy(pc.is_in(hops["step"], _LOOKING_PAST_ENDS))
+        rows = hops.select([*Sent._fields, "outcome", "step"]).append_column("slot", pa.array(slot))
+        self._suspects.append(rows.filter(is_of_end | (self._counts[slot] <= RARE)))
 
     async def ask_again(self) -> None:
         """About all the results so far."""
@@ -73,7 +74,10 @@ class Strays:
         is_odd = np.array([not linked(each) for each in responders.dictionary.to_pylist()], bool)
         is_odd = is_odd[to_numpy(responders.indices)]
         is_odd |= self._distances.have_looped(rows, vantage, SHORTEST_TURN)
-        slack = 2 * SHORTEST_TURN * (vantage != self._tracers[prefix])  # its way may be longer
+        is_odd &= to_numpy(pc.not_equal(rows["step"], RECHECK))  # those mostly bear a loop out
+        # Another vantage's way may be longer, unless it has met that router nearer.
+        is_further = self._distances.have_looped(rows, vantage, 1)
+        slack = 2 * SHORTEST_TURN * ((vantage != self._tracers[prefix]) & ~is_further)
         is_past = hop > self._lengths[prefix] + slack
         found: Array = is_past | is_odd & (self._counts[slot] <= RARE)
         return found

@@ -68,7 +68,7 @@ class LackingProofs:
         seen, _ = sight(
             answers_of(replies, named[to_numpy(responders.indices)], flow_hashes(replies))
         )
-        is_open = ~(np.isin(seen.key, proved(seen)) | seen.scrambled)
+        is_open = ~(np.isin(seen.key, proved(seen)) | seen.scrambled) & (link_of(seen.key)[2] == 0)
         rows = to_numpy(replies["id"]).searchsorted(seen.latest[is_open])
         columns = (each.tolist() for each in (*link_of(seen.key[is_open]), rows))
         found = {
