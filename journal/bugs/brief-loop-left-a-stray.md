@@ -15,6 +15,8 @@ The rechecks see a loop only by a whole turn of one flow, or two turns between f
 When a shard closes, it repeats each rare probe whose reply came from past the prefix's end, from two hops further than the vantage has met that router, or from an address without a link.
 The builder sets aside any reply that 8 repeats, 40 s or more later, did not draw. Both rounds then had all paths right.
 
+An independent test of this fix, with a detour of 12 s, showed three holes. The rechecks' own replies were not read, one further hop did not count from another vantage, and the same router's refusal passed for the stray's repeat.
+
 A stray that fits a known router at a known distance is not asked about. Nothing tells it from a branch.
 
 ## Test

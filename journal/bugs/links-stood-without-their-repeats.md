@@ -21,11 +21,12 @@ The verifier also takes the place of three steps that withdrew last hops. An end
 The steps that trim paths' ends remain, as they judge inference and not facts. A round whose results have no times keeps its planners' notes.
 
 A first version counted lost replies against a proof. It refused links that were proved on a flow which an outage had struck before.
+A second wanted all of an end's replies in one run. An independent test showed that a later flap then voided a whole proof, so the longest run counts.
 Pairs at a router with a new address for each flow are left out, since they have no end.
 
 ## Test
 
-`tests/maps/test_verifier.py`, the last three tests of `tests/maps/test_links.py`, and `test_each_way_through_a_hub_that_a_flow_met_has_its_own_repeats` in `tests/planner/test_links.py`.
+`tests/maps/test_verifier.py`, the last four tests of `tests/maps/test_links.py`, and `test_each_way_through_a_hub_that_a_flow_met_has_its_own_repeats` in `tests/planner/test_links.py`.
 
 ## Cost
 

@@ -74,9 +74,10 @@ class Strays:
         is_odd = np.array([not linked(each) for each in responders.dictionary.to_pylist()], bool)
         is_odd = is_odd[to_numpy(responders.indices)]
         is_odd |= self._distances.have_looped(rows, vantage, SHORTEST_TURN)
-        is_odd &= to_numpy(pc.not_equal(rows["step"], RECHECK))  # those mostly bear a loop out
-        # Another vantage's way may be longer, unless it has met that router nearer.
-        is_further = self._distances.have_looped(rows, vantage, 1)
+        is_recheck = to_numpy(pc.equal(rows["step"], RECHECK))
+        is_odd &= ~is_recheck  # those mostly bear a loop out
+        # Another vantage's way may be longer, unless it has met that router, or an end, nearer.
+        is_further = is_recheck | self._distances.have_looped(rows, vantage, 1)
         slack = 2 * SHORTEST_TURN * ((vantage != self._tracers[prefix]) & ~is_further)
         is_past = hop > self._lengths[prefix] + slack
         found: Array = is_past | is_odd & (self._counts[slot] <= RARE)
@@ -85,10 +86,10 @@ class Strays:
     async def _ask(self, sent: Sent) -> None:
         prober, sent = self._prober, sent._replace(purpose=Purpose.SAMPLE)
         await prober.until(outages.due(sent.time))
-        footprint = [(sent.responder, 0.9)]
+        footprint, stray = [(sent.responder, 0.9)], (sent.responder, Outcome.TIME_EXCEEDED)
         for _ in range(outages.REFUTING):  # in turn, as a silence may be a drained bucket's
             result = await repeat(prober, sent, footprint, sent.prefix)
-            if not result or result.responder == sent.responder:
+            if not result or (result.responder, result.outcome) == stray:
                 return
             if result.responder:
                 footprint = [(result.responder, 0.6), (sent.responder, 0.3)]
