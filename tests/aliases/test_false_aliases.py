@@ -1,5 +1,6 @@
 """Signals that two routers give as if they were one."""
 
+import math
 from random import Random
 
 import pytest
@@ -11,6 +12,7 @@ from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import PortReply
 from tests.aliases.test_resolver import interfaces
 from tests.support.alias_signals import Responder, World
+from tests.support.known import known_issue
 from tests.support.scripted import Round
 
 BEFORE, SOURCE = parse("2001:db8:e::1"), parse("2001:db8:f::1")
@@ -57,6 +59,25 @@ def test_counters_too_fast_to_push_stay_apart(seed):
     precision, recall = score_with_false_hints(World(crowd, seed), crowd, random)
     assert precision == 1
     assert recall > 0.5
+
+
+class Busy(World):
+    """A shard that is short of CPU hands over all results together."""
+
+    def after(self, delay, action):
+        super().after(math.ceil(self.now + delay) - self.now, action)
+
+
+@known_issue("Two tests of counters in step")
+def test_two_tests_across_the_same_two_routers_do_not_bear_each_other_out():
+    routers = [Responder(interfaces(name, 2), "counter") for name in "ab"]
+    (world := Busy(routers)).add([each.addresses[0] for each in routers])
+    world.run()
+    for one, other in routers, routers[::-1]:
+        world.resolver.hint(one.addresses[1], other.addresses[0])
+    world.add([each.addresses[1] for each in routers])
+    world.run()
+    assert world.score()[0] == 1
 
 
 def score_with_false_hints(world, crowd, random):
