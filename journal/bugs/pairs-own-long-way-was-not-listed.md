@@ -11,7 +11,7 @@ Only a tree's own steps made its branches.
 
 ## Fix
 Proved links are followed back from such a reply to the path. They are listed if one turn-off is the likeliest, and a flow of that length then ends.
-A spine that lacks a step also takes its router's only link into the tree, which mended 15 of 4,800 paths on `small` 114.
+Leading a spine that lacks a step on by its only link mended 15 of 4,800 paths on `small` 114. It also completed paths that an outage had cut, and was removed. Both sides of this table still had it.
 
 | | wrong or unknown, in ten warm rounds of 180 paths | in eight other maps |
 |---|--:|--:|

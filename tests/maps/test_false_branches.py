@@ -218,13 +218,6 @@ def test_a_reply_from_past_the_end_brings_the_proved_links_that_lead_to_it(sketc
     assert path_of(sketch.build(tmp_path), 0, 1) == "1 2 30|50 31|6 51 6!"
 
 
-def test_a_spine_without_a_step_takes_its_only_link_to_the_tree(sketch, tmp_path):
-    sketch.route(0, 0, [1, 2, 50, 6])
-    sketch.join(0, 1, [11, 12])
-    sketch.link([11, 12, 50])
-    assert path_of(sketch.build(tmp_path), 1, 0) == "11 12 50 6"
-
-
 @pytest.mark.parametrize("is_egress", [False, True])
 def test_a_path_does_not_come_back_by_the_link_that_it_left_by(sketch, tmp_path, is_egress):
     """Only the budget takes 60 and 7 for one router. 6 and 7 are the ends of one link, which a flow

@@ -9,6 +9,7 @@ import numpy as np
 from hopfleet.core.findings import Signals
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, distinct
+from hopfleet.maps.building.branching.nodes import egresses
 
 
 class Kin:
@@ -19,10 +20,23 @@ class Kin:
         self._router, self._is_unlisted = router, index.addresses.inventory == NONE
         onward = distinct(ix.pair_key(links.near, router[links.far]))
         self._may_be_egress = np.bincount(ix.high(onward), minlength=len(router)) == 1
+        self._is_egress = np.bincount(egresses(index), minlength=len(router)) > 0
         self._signals = np.zeros(len(router), np.uint8)
         np.bitwise_or.at(self._signals, index.aliases.address, index.aliases.signals)
 
     def possible(self, own: Array) -> Array:
+        """By address: whether it may be an alias of these. It is not if it enters their next router
+        only by other interfaces: an egress would share its link's subnet with that."""
+        links = self._links
+        is_apart = self._sharing(own, links.near, self._router[links.far])
+        is_apart &= ~self._sharing(own, links.near, links.far) & ~self._is_egress
+        return np.asarray(self._alike(own) & ~(is_apart & ~self._is_egress[own].any()))
+
+    def _sharing(self, own: Array, ends: Array, others: Array) -> Array:
+        is_shared = np.isin(others, others[np.isin(ends, own)])
+        return np.bincount(ends[is_shared], minlength=len(self._router)) > 0
+
+    def _alike(self, own: Array) -> Array:
         """By address: whether the inventory and fragment ids allow it to be an alias of these."""
         found, both = np.zeros(len(self._router), bool), Signals.COUNTER | Signals.RANDOM_IDS
         for signals in distinct(self._signals[own[self._is_unlisted[own]]]):
@@ -33,10 +47,9 @@ class Kin:
         """And those that lie between the very same neighbours, as parallel egresses do. The
         budget joins such ones, unless other routers lead to their next address too."""
         links, some = self._links, own[self._may_be_egress[own]]
-        is_twin = self._may_be_egress & self.possible(some)
+        is_twin = self._may_be_egress & self._alike(some)
         for ends, others in (links.near, links.far), (links.far, self._router[links.near]):
-            is_shared = np.isin(others, others[np.isin(ends, some)])
-            is_twin &= np.bincount(ends[is_shared], minlength=len(is_twin)) > 0
+            is_twin &= self._sharing(some, ends, others)
         shared = links.far[~is_twin[links.near]]
         is_twin &= np.isin(np.arange(len(is_twin)), links.near[np.isin(links.far, shared)])
         return np.union1d(own, np.flatnonzero(is_twin))

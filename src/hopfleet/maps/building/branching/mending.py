@@ -4,7 +4,7 @@ the end of a shorter flow behind a per-packet balancer for this one's."""
 import numpy as np
 
 from hopfleet.maps import index as ix
-from hopfleet.maps.arcs import arcs_between, far_of, gap_of, near_of, rows_at, rows_under
+from hopfleet.maps.arcs import arcs_between, far_of, gap_of, rows_at, rows_under
 from hopfleet.maps.arrays import NONE, Array, distinct, find, last_rows
 from hopfleet.maps.building.spines import with_onward
 
@@ -20,9 +20,7 @@ def mend(index: ix.Index, flows: Array) -> ix.Index:
     ]
     loose = distinct(np.concatenate([loose, joined[crossings.step == NONE], onward.key[ends]]))
     while len(loose):
-        taken = _likeliest(index, flows, loose)
-        near, arc = np.hstack([taken, _only_ways_back(index, np.setdiff1d(loose, taken[0]))])
-        near, arc = np.sort(near), arc[near.argsort()]
+        near, arc = _likeliest(index, flows, loose)
         ahead = _entered(index, key, ix.high(near), arc)
         gaps = gap_of(np.append(index.arcs.key, 0)[arc]).astype(gap.dtype)
         at = key.searchsorted(near)
@@ -80,17 +78,6 @@ def _likeliest(index: ix.Index, flows: Array, places: Array) -> tuple[Array, Arr
     has_ended = (index.steps.arc[rows] == NONE) & (ix.low(places[owners]) == last_hop)
     best = np.lexsort((flows[rows], has_ended, owners))[last_rows(owners)]
     return places[owners[best]], index.steps.arc[rows[best]]
-
-
-def _only_ways_back(index: ix.Index, places: Array) -> tuple[Array, Array]:
-    """The same for keys without a step, if just one arc leads from there to their tree."""
-    places = places[~index.prefixes.loops(ix.high(places))]
-    owners, arcs = rows_at(near_of(index.arcs.key), index.nodes.node[ix.low(places)].astype(int))
-    ahead = ix.pair_key(ix.high(places[owners]), far_of(index.arcs.key[arcs]))
-    leads_back = find(index.steps.key, ahead) != NONE
-    owners, arcs = owners[leads_back], arcs[leads_back]
-    is_only = np.bincount(owners)[owners] == 1
-    return places[owners[is_only]], arcs[is_only]
 
 
 def _entered(index: ix.Index, written: Array, trees: Array, arcs: Array) -> Array:
