@@ -2,6 +2,7 @@
 
 import struct
 
+import numpy as np
 from msgspec import msgpack
 from msgspec.structs import replace
 
@@ -58,7 +59,9 @@ def test_without_leases_the_audit_finds_false_silent_hops(tmp_path, monkeypatch)
     monkeypatch.setattr(Rechecks, "_start", lambda *_: None)
     monkeypatch.setattr(Gaps, "_ask_again", hear_nobody)
     monkeypatch.setattr(Misses, "_suspect", lambda *_: None)
-    monkeypatch.setattr("hopfleet.maps.building.links._hide_routers", lambda *_: False)
+    none = np.zeros((2, 0), int)
+    monkeypatch.setattr("hopfleet.maps.building.links._routers_in_gaps", lambda *_: none)
+    monkeypatch.setattr("hopfleet.maps.build.verified_links", lambda links, _: links)
     network = tiny(1, agents=12, prefixes=400)
     Round(network, network.job(), tmp_path / "leased").check_promises()
 

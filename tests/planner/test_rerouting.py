@@ -109,9 +109,15 @@ def rerouted_twice(tmp_path, searching_s, share):
 
 @pytest.mark.parametrize("share", [0.5, 0.55, 0.6, 0.8, 0.85, 0.9])
 def test_a_second_change_leaves_each_path_whole_too(tmp_path, searching_s, share):
-    """Only a late one may find trees that have had their check."""
+    """Only an origin whose tree was finished before it may keep the way in between."""
     result = play(rerouted_twice(tmp_path, searching_s, share), tmp_path / "map")
-    assert ways(result) <= ({"p x"} if share < 0.8 else {"p q", "p x"})
+    changed = result.run.manifest.started + result.run.counters.changes[-1].at_s
+    rows = (row for row in result.rows("hops") if row["step"] in ("span", "search"))
+    later = sorted({row["prefix"] for row in rows if row["time"] > changed})
+    origins = {prefix // 3 for prefix in Map(result.run.map_dir).prefix_ids(later)} if later else ()
+    assert origins or share >= 0.8
+    assert ways(result, [prefix for prefix in range(36) if prefix // 3 in origins]) <= {"p x"}
+    assert ways(result) <= {"p q", "p x"}
     assert result.score.paths.accuracy.share == 1
 
 

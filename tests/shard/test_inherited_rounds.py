@@ -49,7 +49,7 @@ def test_an_earlier_releases_false_ends_are_found_again(tmp_path, has_begun_agai
     assert Ending.LOOP not in ends.values()
 
 
-def test_an_earlier_releases_aliases_and_links_are_kept_only_if_nothing_is_traced_again(tmp_path):
+def test_an_earlier_releases_aliases_are_kept_only_if_nothing_is_traced_again(tmp_path):
     first = Round(NETWORK, NETWORK.job(), tmp_path / "first")
     found = gather(first.run.batches)
     links = {row[:2] for row in to_rows(found["links"])}
@@ -69,7 +69,8 @@ def test_an_earlier_releases_aliases_and_links_are_kept_only_if_nothing_is_trace
     again = Round(NETWORK, NETWORK.job(), tmp_path / "resumed", make_shard=resumed).run.batches
     aliases, true = built("true", first.run.batches)
     assert built("traced again", [*saved, *again]) == (aliases, true)
-    assert built("as it was", [*saved, *first.run.batches]) == (aliases + 1, true + 1)
+    # The false link has no results, so the verifier drops it either way.
+    assert built("as it was", [*saved, *first.run.batches]) == (aliases + 1, true)
 
 
 def test_an_earlier_release_may_have_traced_a_prefix_in_a_later_shard(tmp_path):

@@ -358,7 +358,13 @@ def _write_part(
     proofs = [proved(sightings)]
     if len(old := np.flatnonzero(is_old & (purpose != Purpose.SAMPLE))):
         across = np.isin(heard.flow, heard.flow[old]) & (purpose != Purpose.SAMPLE)
-        proofs += [proved(sight(heard.take(rows))[0]) for rows in (old, across)]
+        earlier = merge([sight(heard.take(rows))[0] for rows in (old, across)])
+        proofs.append(proved(earlier))
+        # The doubts that an outage has raised outlast a repair, and so must the answers to them.
+        sure = earlier.weight >= rules.SUSPECT_WEIGHT
+        blank = Sightings(*(np.zeros_like(column[sure]) for column in earlier))
+        kept = blank._replace(key=earlier.key[sure], weight=earlier.weight[sure])
+        sightings = merge([sightings, kept])
     is_alias = purpose == Purpose.ALIAS
     arrived = mapping & (shown == Outcome.REACHED)
     sample = table.filter(purpose == Purpose.SAMPLE)

@@ -67,7 +67,8 @@ def judge(
     by_router = link_key(router[near], far, gap)
     proven |= open_ & ~wavers & np.isin(by_router, by_router[proven])
     # A link that only outdated flows met was true at its time, unless it closed a passing loop.
-    in_loops = found["passages"].filter(prefixes.loops(to_numpy(found["passages"]["prefix"])))
+    identity = identities(found["identities"], book)
+    in_loops = _in_lasting_loops(found, book, prefixes, identity)
     is_gone = proven & (seen.vantages == 0) & ~np.isin(seen.key, _keys(in_loops, book))
     if not len(found["outdated"]) + len(found["retraced"]):  # else some flows leave no passage
         is_gone &= np.isin(seen.key, _keys(found["passages"], book))
@@ -76,7 +77,6 @@ def judge(
     # Where a router is known to answer in a gap, it may be the one that went unheard.
     least_gap = np.full(len(book), gap.max(initial=0))
     np.minimum.at(least_gap, far[named & proven], gap[named & proven])
-    identity = identities(found["identities"], book)
     balanced = np.setdiff1d(near[seen.scrambled], far[seen.scrambled])
     is_lossy, has_limit = _limited(habits, balanced, found["limits"], book, identity)[:, near]
     # Lost replies keep a limited router's own links from being proven, so any sighting counts.
@@ -112,6 +112,19 @@ def judge(
     ]
     doubt = np.select([rows for _, rows in doubts], [ix.DOUBTS.index(why) for why, _ in doubts], 0)
     return ix.Links(near, far, gap, doubt.astype(np.uint8))
+
+
+def _in_lasting_loops(
+    found: Findings, book: AddressBook, prefixes: ix.Prefixes, identity: Array
+) -> pa.Table:
+    """The passages toward prefixes that loop. One that was traced again may have met a passing
+    loop too, so only those at its last hop count."""
+    passages = found["passages"].filter(prefixes.loops(to_numpy(found["passages"]["prefix"])))
+    prefix = to_numpy(passages["prefix"])
+    counts = ~np.isin(prefix, to_numpy(found["outdated"]["prefix"]))
+    for end in "near", "far":
+        counts |= identity[book.ids(passages[end])] == identity[prefixes.last_hop[prefix]]
+    return passages.filter(counts)
 
 
 def _routers_in_gaps(
