@@ -19,6 +19,8 @@ Moving such a prefix to another address would list the router in its paths. It w
 
 Behind branches of unequal length, half of the drawn rounds still had paths that end in `unknown`. The look past the target took the longer branch and met a known router, so now it goes on. And a walk by the shorter branch made the router an end of its tree, which the builder no longer trusts. None of 12 rounds has an `unknown` now, but 2 list the router as a branch of the last hop.
 
+Where two last hops lead to such a router, a walk by the one that its tree does not aim at went on into it, and 4 of 8 drawn rounds listed it. The test had passed by luck until the flows were redrawn. The builder now ends such a step at the last hop.
+
 ## Test
 `tests/planner/test_past_targets.py`.
 

@@ -9,6 +9,7 @@ from hopfleet.maps import index as ix
 from hopfleet.maps.arcs import rows_at, rows_under
 from hopfleet.maps.arrays import NONE, Array, distinct, find
 from hopfleet.maps.building.branching.steps import last_hops
+from hopfleet.maps.building.spines import with_onward
 from hopfleet.maps.inference.walk import chunks, walk
 
 
@@ -18,9 +19,11 @@ def withdraw_replies_past_targets(index: ix.Index, met: Array) -> ix.Index:
     `met` has the keys (prefix, address) that the planner found where a target had answered."""
     prefixes, replies, router = index.prefixes, index.replies, index.addresses.router
     tree = np.where(prefixes.ending == Ending.REACHED, prefixes.tree, NONE)
+    met = ix.pair_key(tree[ix.high(met)], ix.low(met))
+    index = _without_steps_into(index, met)
     links = index.links.take(index.links.were_travelled())
     onward = distinct(ix.pair_key(router[links.near], links.far))
-    ends, met = last_hops(index), ix.pair_key(tree[ix.high(met)], ix.low(met))
+    ends = last_hops(index)
     ends = ends[np.isin(ix.high(ends), ix.high(met))]
     held = ix.high(np.intersect1d(_past_ends(index, onward, ends), met))
     ends = ends[np.isin(ix.high(ends), held)]
@@ -35,6 +38,21 @@ def withdraw_replies_past_targets(index: ix.Index, met: Array) -> ix.Index:
         replies=replies.drop(dropped),
         refusals=ix.Refusals(*(column[kept] for column in vars(refusals).values())),
     )
+
+
+def _without_steps_into(index: ix.Index, met: Array) -> ix.Index:
+    """A walk that comes by another last hop than its tree's goes on, into the target's router."""
+    steps, last_hop, router = index.onward, index.prefixes.last_hop, index.addresses.router
+    last_hop, twins = last_hop[last_hop != NONE], index.siblings
+    is_last = np.isin(router, router[np.append(last_hop, twins.b[np.isin(twins.a, last_hop)])])
+    beyond = np.intersect1d(steps.key, met)
+    leads_on = np.isin(ix.low(beyond), ix.low(steps.key[steps.far != NONE]))
+    beyond = beyond[~is_last[ix.low(beyond)] & ~leads_on]
+    into = ix.pair_key(ix.high(steps.key), steps.far)
+    is_cut = np.isin(into, beyond) & is_last[ix.low(steps.key)]
+    kept = ~np.isin(steps.key, np.setdiff1d(into[is_cut], into[~is_cut]))
+    far, gap = np.where(is_cut, NONE, steps.far), np.where(is_cut, 0, steps.gap)
+    return with_onward(index, steps.key[kept], far[kept], gap[kept])
 
 
 def _replies_of(replies: ix.Replies, tree: Array, keys: Array) -> Array:
