@@ -22,6 +22,7 @@ from hopfleet.shard.requests import Request
 COPIES_S = 0.15  # after a reply, by when its agent has usually handed in the copies too
 FIXED_BYTES = 14  # of a target, which all flows toward its prefix have in common
 COPIER_CHANCE = 0.6  # that a climb meets it again; a surprise there would cost several tokens
+EXTRA_HOPS = 2  # that a probe may go past a loop's first turn
 
 Turn: TypeAlias = list[Result]  # one of a loop, in order; empty if the flow does not loop
 
@@ -36,6 +37,7 @@ class Copies:
         self._entries: dict[bytes, dict[int, int]] = {}  # into such loops, by origin and vantage
         self._climbs: defaultdict[bytes, dict[object, Task[Turn]]] = defaultdict(dict)  # by flow
         self._copiers: dict[int, Address] = {}  # who last sent a copy, by hop limit
+        self._shifts: dict[object, int] = {}  # by flow: the hops that its last deep probe lost
         self._own: set[Flow] = set()
 
     def take(self, copy: Result) -> None:
@@ -78,12 +80,18 @@ class Copies:
         alike = None
         if turn and hop > turn[-1].hop_limit:
             alike = turn[(hop - turn[0].hop_limit) % len(turn)]
+            # A link's proof is read from the saved results, so hops in a row must stay in a row.
+            sent = hop - self._shifts.get(key, hop)
+            if turn[0].hop_limit - 1 <= sent <= turn[-1].hop_limit + EXTRA_HOPS:
+                alike = structs.replace(alike, hop_limit=sent)
+            self._shifts[key] = hop - alike.hop_limit
         self._own.add(own := replace(flow, results=dict(flow.results)))
         ask = (alike.hop_limit, ((alike.responder, 1.0),)) if alike else (hop, request.footprint)
         result = await self._prober.probe(own, *ask, (request.step,), request.wait_s)
         self._own.remove(own)
         if alike and result and result.responder not in (alike.responder, None):
             climbs.pop(key, None)  # the route has changed
+            self._shifts.pop(key, None)
             return await self._serve(request, first)
         if result:
             flow.results[hop] = result = structs.replace(result, hop_limit=hop)
