@@ -85,6 +85,20 @@ async def test_so_does_a_last_record_that_is_damaged_everywhere(cluster, end):
     assert isinstance(outcome, Lost)
 
 
+@known_issue("Damage can pass for a torn write")
+async def test_also_if_one_replica_never_had_it(cluster):
+    await (await cluster.start()).settle()
+    cluster.crash(2)
+    await (await cluster.client().take_over(1, 0, epoch=1)).save(batch(0))
+    cluster.crash()
+    for segment in cluster.root.glob("r*/segments/shard0.*"):
+        flip_bit(segment, segment.stat().st_size - 5)
+    await (await cluster.start()).settle()
+    cluster.switch.delays_s[frozenset({"client", "r0"})] = 0.1
+    (outcome,) = await asyncio.gather(cluster.client().read(1), return_exceptions=True)
+    assert isinstance(outcome, Lost)
+
+
 async def test_one_that_a_power_cut_has_torn_everywhere_does_not(cluster):
     await (await cluster.start()).settle()
     await (await cluster.client().take_over(1, 0, epoch=1)).save(batch(0))
@@ -282,7 +296,7 @@ async def test_the_last_restore_ends_all_others_whatever_its_backup(cluster):
             disk.mark_restored(cluster.directory(index))
         await (await cluster.start()).settle()
         await asyncio.sleep(10)
-        line.append((await cluster.client().highest()).descent)
+        line.append(await cluster.client().descent())
         cluster.stop()
         return cluster.back_up(0)
 
