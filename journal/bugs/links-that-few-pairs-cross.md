@@ -13,7 +13,7 @@ A small map has so few links that one such place is over 1% of them. [Links](../
 
 **A reply's price was relative to the hottest router's load,** however small that was. So no search looked for a branch beside a core. A search now pays by the load itself, until that is 180 s.
 A drawn network with 14 bundles that one pair each crosses went from 62% of its links to 100, 99.5, 100 and 95.9% on four seeds. With 90 s, the first had 91.7%.
-Only short rounds gain by this: beside the busiest routers of a long one, searches are as sparing as before.
+Only short rounds gain by this: beside the busiest routers of a long one, searches are as sparing as before. So they are on a tight budget, where the further probes took a fault test past its limit.
 
 **Each flow that was aimed at a rare router went to a new address.** Many balancers hash only addresses, so such flows now reuse those that have got there.
 

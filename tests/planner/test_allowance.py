@@ -64,7 +64,7 @@ def test_a_search_loses_its_patience_where_flows_stray_to_a_router_without_room(
         prober.run(Search(tracer, tree).run())
         return replies_of(prober, "x")
 
-    assert strays(600) < strays(6) / 2 < strays(6, heat=0) / 8
+    assert strays(600) < strays(170) / 2 < min(strays(170, heat=0), strays(6)) / 8
 
 
 def test_a_known_loop_gets_only_a_first_look_at_a_router_without_room():

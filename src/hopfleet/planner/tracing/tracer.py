@@ -12,7 +12,7 @@ from hopfleet.core.job import Job
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Future, Group, Task
 from hopfleet.planner import constants
-from hopfleet.planner.allowance import LEAST_SEARCH_LOAD_S, Allowance, has_room
+from hopfleet.planner.allowance import LEAST_SEARCH_LOAD_S, USUAL_RATE, Allowance, has_room
 from hopfleet.planner.census.vantages import Vantages
 from hopfleet.planner.forecasting.forecast import Forecast
 from hopfleet.planner.forecasting.stretches import Stretches
@@ -171,8 +171,9 @@ class Tracer:
         if node.interfaces:
             heat = self.prober.heat(address := node.interfaces[0].address)
             node.price = 1 + constants.HEAT_PRICE * heat * heat
-            # A small round has a hottest router too, but that does not hold it up.
-            heat = min(heat, self.prober.load_s(address) / LEAST_SEARCH_LOAD_S)
+            # A small round has a hottest router too, which holds it up only on a tight budget.
+            if self._rate >= USUAL_RATE:
+                heat = min(heat, self.prober.load_s(address) / LEAST_SEARCH_LOAD_S)
             node.search_price = 1 + constants.HEAT_PRICE * heat * heat
             if node.price > 1.2:
                 self._dear.add(node)
