@@ -12,6 +12,7 @@ from hopfleet.core.addresses import parse
 from hopfleet.core.bookings import ANSWER, ECHOED
 from hopfleet.core.findings import Signals
 from hopfleet.core.job import Budget, Router
+from tests.support.known import known_issue
 
 
 def end(name, link, side):
@@ -306,7 +307,10 @@ def test_a_stranger_that_forwards_alike_is_a_host_only_if_there_is_no_other(is_h
     assert sketch.booked(piece) == [piece, hub if is_hub_known else stranger]
 
 
-def test_pieces_with_equal_echoes_share_until_their_counters_are_compared():
+@pytest.mark.parametrize(
+    "wholly", [False, pytest.param(True, marks=known_issue("Routers that have become one"))]
+)
+def test_pieces_with_equal_echoes_share_until_their_counters_are_compared(wholly):
     sketch, pieces = Sketch(), [end(name, 0, 1) for name in "ab"]
     for vantage, piece in enumerate(pieces):
         sketch.path(piece, end(f"c{vantage}", 0, 1))
@@ -314,6 +318,7 @@ def test_pieces_with_equal_echoes_share_until_their_counters_are_compared():
         sketch.hear(piece, vantages=[vantage], replies=EXPLORED_REPLIES)
     sketch.booked(pieces[0])
     assert {sketch.located[piece].vicinity for piece in pieces} == {pieces[0]}
+    assert not wholly or sketch.share(*pieces)
 
 
 def test_two_halves_with_aliases_of_their_own_share_while_no_step_has_shown():

@@ -15,6 +15,7 @@ from hopfleet.core.job import Budget, Job, Router, Settings
 from hopfleet.lab.simulator.faults import Conditions, Mishap
 from hopfleet.lab.simulator.world import Process, World
 from hopfleet.shard.booker import Booker
+from tests.support.known import known_issue
 
 TICK_S, TERM_S, DELAY_S = 0.02, 2.0, 0.02
 GRAINS_S = 0.02  # by which the calendar may bunch slots
@@ -313,8 +314,17 @@ def test_newcomers_in_a_tight_routers_block_fit_beside_its_slots():
     assert len(counter.slots) == 40 and most_excess(list(counter.slots.values()), 5) <= 1
 
 
-def test_the_newcomers_of_one_address_block_fit_beside_a_routers_own_slots():
-    counter = Counter(heard=HUB)
+@pytest.mark.parametrize(
+    "heard",
+    [
+        HUB,
+        pytest.param(
+            (HUB[0], SLOW, CRAWLER), marks=known_issue("Newcomers beside a tight listed router")
+        ),
+    ],
+)
+def test_the_newcomers_of_one_address_block_fit_beside_a_routers_own_slots(heard):
+    counter = Counter(heard=heard)
     counter.book(claim(n, [(address(100 + n % 30), 1.0)], like=b"%d" % n) for n in range(240))
     counter.run(10)
     assert len(counter.slots) == 240 and most_excess(list(counter.slots.values()), 30) <= 1

@@ -65,7 +65,7 @@ def test_late_unreachables_are_charged_before_they_come(tmp_path):
     ("listed", "targets", "from_s", "least"),
     [
         pytest.param("edge#", 300, 16, 7, marks=known_issue("a slow start at a tight last hop")),
-        ("edge#", 300, 32, 5),
+        ("edge#", 300, 32, 7),
         ("gw# up# core edge#", 600, 50, 8),
     ],
 )
