@@ -121,3 +121,27 @@ The same model read these changes from before 478ac3b1, and tried the old forms 
 | `shard/test_rounds.py`, a bottleneck behind unlisted routers | At least 7 replies a second from 32 to 42 s | At least 5: a speed pin that followed the pacing fixes. On three seeds, 478ac3b1 gave 9 or 10 at least, and 6d987e7e 5 to 6. Its rounds took 65 to 72 s, for 52 to 53. Which fix costs that was not found |
 | `lab/test_audit_can_fail.py` | The rounds without leases ran for up to 1,800 s | They are cancelled at 70 s, and the second look at gaps is off like the other safeguards. The network, control and assertions are unchanged. One had not ended after 717 virtual seconds, and held up CI |
 | `planner/test_warm_rounds.py`, an unchanged network | Two points of accuracy, on 300 sampled pairs | The same bound on all 8,000. With two shards the sample showed a loss of 2.3 points, and all pairs one of 1.0 |
+
+## From c22749c9 to ece88890
+
+These verdicts are model-labelled, by a model that wrote none of the changes. It read every change to an existing test.
+† marks a single run of the old test on 04e76ce5 or later. No test of real processes was run. The audit and the fault checkers did not change.
+
+| where | change | verdict |
+|---|---|---|
+| `budget/test_calendar.py`, newcomers (1f1a157c) | No tight router is heard first | **Weaker:** the old input gets 52† of 240 slots |
+| `aliases/test_hosts.py`, equal Echoes | An expected failure passes with another assertion: one [vicinity](vicinities.md), for a shared booking | **Weaker:** the old one still fails†, and the new one shows no bound on the load |
+| `budget/test_guesses.py`, hubs (535b1575) | 300 requests in 50 s, for 45 | **Weaker** as to pace, though overruns are watched for longer. The old form passes† |
+| `shard/test_rounds.py`, a bottleneck (66793d6b) | 5 replies a second, for 7 | **Weaker** than it need be: 7 passes† again |
+| `budget/test_second_rounds.py`, a frail router | An expected failure on seeds 3 to 22 became a test of 0 and 3 to 7 | **Weaker** in its seeds. 3 to 15 drop nothing†, and the run was stopped there |
+| `planner/test_{census,cohorts}.py` | A busy last hop may answer 2.2 to 2.4 times a prefix, for 1.2 to 1.5. The bound on it and its upstream together went; the upstream's is 100, for 1,473 | Cost pins, with [both figures](bugs/spared-prefix-ended-elsewhere.md). The old ones fail†. The two may now give 4,565 replies, for 4,110 |
+| `planner/test_proving.py`, `maps/test_links.py` | A further egress gets 19 repeats, for 2. The test that one sighting is enough went | They follow [a fix](bugs/links-stood-without-their-repeats.md) |
+| `maps/test_paths.py`, a doubted link | The path goes on after its unknown hop | As strict: an exact value, and the silence is still unknown |
+| `maps/test_support.py` | The drained router is listed | It follows [a fix](bugs/way-round-at-a-possible-alias.md). Unlisted, its two `seen` pairs are `inferred`† |
+| `maps/test_false_branches.py`, a path that turns back | The passing case has more evidence | It follows [a partial fix](bugs/path-passed-its-last-router.md). The old input still fails†, and an expected failure remains |
+| `coordinator/test_{expected_end,rounds}.py`, `control/test_tenure.py`, `events/test_log.py`, `net/test_credentials.py` | Other inputs and expectations | They follow documented changes |
+| `monitor/test_returns.py`, a latency event from before an upgrade | Router and target now differ by 100 ms | Sound: the bug needs that difference. Its first form was not read |
+| `lab/test_audit_can_fail.py`, `planner/test_warm_rounds.py` | See the table above | As strict |
+| `planner/test_rerouting.py`, a second change | After an early change too, a finished tree may keep the way in between | **Weaker.** The old form passes† for the first of three early changes. The run was stopped there |
+| `shard/test_inherited_rounds.py`, `lab/test_audit_can_fail.py` | An inherited link without results is dropped. The test of the audit turns the verifier off | They follow [the verifier](bugs/links-stood-without-their-repeats.md) |
+| all others, with `faults/test_fleet.py` | | As strict, or stricter |
