@@ -145,3 +145,13 @@ def test_a_refusal_of_another_address_says_nothing_of_a_target_that_answers(
     sketch.hop(1, 0, 4, 33, outcome=Outcome.UNREACHABLE, code=code, target=f"2001:db8:1::{host}")
     route = detailed_route(sketch.build(tmp_path), "v1", prefix(0))
     assert (route.ending, route.borrowed) == ending
+
+
+def test_a_vantage_that_lacks_a_route_does_not_borrow_the_targets_answer(tmp_path):
+    sketch = Sketch(1, vantages=2)
+    sketch.route(0, 0, [1, 2, 3], Ending.REACHED)
+    sketch.join(0, 1, [11, 2])
+    sketch.probe(1, 0, [11, 2])
+    sketch.link([11, 2])
+    sketch.hop(1, 0, 4, 11, outcome=Outcome.UNREACHABLE, code=0, target="2001:db8:1::77")
+    assert detailed_route(sketch.build(tmp_path), "v1", prefix(0)).ending == "unreachable"

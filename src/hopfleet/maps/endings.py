@@ -147,5 +147,8 @@ def _spares_target(index: ix.Index, prefix: int, refusal: _Refusal, own: PairEnd
     is_last = last_hop != NONE and router[last_hop] == router[refusal.sender]
     lacks_host = is_last and refusal.code == ADDRESS_UNREACHABLE
     # Where a target answers, a filter or a reject route may well cover the rest of its prefix.
+    node = index.nodes.node if len(index.nodes.node) else router
+    is_at_end = last_hop != NONE and node[last_hop] == node[refusal.sender]
     is_spared = prefixes.ending[prefix] == Ending.REACHED and refusal.code is not None
+    is_spared &= is_last or is_at_end or refusal.sender not in index.links.near
     return bool(lacks_host or is_spared) or _is_tracers(index, prefix, refusal.sender)
