@@ -28,7 +28,7 @@ The column for 20 s needed the silences of probes that wait for a late refusal, 
 
 ## Not done
 
-Proofs in flight start over, which is likely most of what is left on the tight budget. Replayed repeats at one end and new ones at the other could prove a link across a route change.
+Proofs are not replayed: old repeats at one end and new ones at the other could prove a link across a route change. They were [later resumed](bugs/successors-repeated-proofs.md) in another way.
 With 600 vantages a search seldom draws the same pair again, so mostly the census and the walks gain. That was not measured.
 
 ## Tests

@@ -6,7 +6,6 @@ from hopfleet.core.job import Budget, Settings
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate
 from hopfleet.lab.simulator import Conditions, Incident, Mishap, simulate
-from tests.support.known import known_issue
 from tests.support.lab import tiny
 
 LIMIT_S = 600
@@ -17,7 +16,7 @@ LIMIT_S = 600
     [
         ("keeper", 20),
         ("shard", 150),
-        pytest.param("shard", 20, marks=known_issue("A shard that keeps dying, on a tight budget")),
+        ("shard", 20),
     ],
 )
 def test_a_round_on_a_tight_budget_ends_while_faults_go_on(tmp_path, role, every_s):

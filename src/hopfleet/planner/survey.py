@@ -81,6 +81,7 @@ class Survey:
             replaces=self._is_upgraded,
         )
         saved = _without_outdated(saved, len(job.targets))
+        tracer.proving.resume(saved["hops"])
         self._sample = Sample(tracer, job, prefixes, saved)
         self._rechecks = Rechecks(prober, saved, self._outdate)
         self._gaps = Gaps(tracer, self._ledger, saved, self._outdate)

@@ -5,7 +5,7 @@ its prefix are outdated. Only saved results are read, so this serves every step,
 """
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Hashable, Iterable
 from itertools import count
 
@@ -15,7 +15,7 @@ import pyarrow.compute as pc
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import NAMELESS
-from hopfleet.core.findings import Findings
+from hopfleet.core.findings import RECHECK, Findings
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Group
 from hopfleet.maps.arrays import Array, hashed, to_numpy
@@ -39,8 +39,11 @@ class Rechecks:
     ) -> None:
         self._prober, self._outdate = prober, outdate
         self._noted: float = pc.max(saved["rechecked"]["time"]).as_py() or 0.0
-        hops = saved["hops"]
-        self._unread = originals(hops.filter(pc.greater_equal(hops["time"], self._noted)))
+        hops = saved["hops"].filter(pc.greater_equal(saved["hops"]["time"], self._noted))
+        self._unread = originals(hops)
+        self._repeated = defaultdict[Hashable, list[Sent]](list)  # by a predecessor
+        for sent in sent_in(hops.filter(pc.equal(hops["step"], RECHECK))):
+            self._repeated[sent.vantage, _name(sent)].append(sent)
         self._distances = Distances(SLOTS)
         self._runs: dict[int, list[Sent]] = {}  # by pair
         self._stops: set[Hashable] = set()  # who has refused or looped a prefix in this trace
@@ -164,9 +167,15 @@ class Rechecks:
         results = await self._prober.tasks.gather(map(self._reply, probes))
         return {sent: result for sent, result in zip(probes, results, strict=True) if result}
 
+    def _was_borne_out(self, sent: Sent) -> bool:
+        """Whether a predecessor has repeated it an outage later, and drawn nothing new."""
+        repeats = self._repeated.get((sent.vantage, _name(sent)), ())
+        later = {each.responder for each in repeats if outages.has_lasted(sent.time, each.time)}
+        return bool(later) and later <= {None, sent.responder}
+
     async def _reply(self, sent: Sent) -> Result | None:
         await self._prober.until(outages.due(sent.time))
-        if self._is_outdated(sent):
+        if self._is_outdated(sent) or self._was_borne_out(sent):
             return None
         footprint = [(sent.responder, 0.9)] if sent.responder else []
         result = await repeat(self._prober, sent, footprint, sent.prefix)

@@ -1,12 +1,15 @@
 """The extra probes that let `topology` accept or doubt a pair of hops."""
 
-from collections import Counter, OrderedDict
+from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from copy import copy
 from dataclasses import dataclass, field, replace
 from functools import cache
 from itertools import pairwise, product
 from typing import NamedTuple, TypeAlias
+
+import pyarrow as pa
+import pyarrow.compute as pc
 
 from hopfleet.core.addresses import Address, is_identity, share_a_link
 from hopfleet.core.findings import Purpose
@@ -16,6 +19,7 @@ from hopfleet.core.tasks import Future, Group, Task
 from hopfleet.planner import constants
 from hopfleet.planner.loss import Loss
 from hopfleet.planner.probing import Flow, Footprint, Prober, Row
+from hopfleet.planner.repeats import Sent, sent_in
 from hopfleet.topology import rules
 from hopfleet.topology.links import Links
 
@@ -231,6 +235,18 @@ class Proving:
         """Take `links` rows that another shard or a predecessor has saved."""
         for near, far, gap, per_packet in rows:
             (self._add_doubted if per_packet else self._add_proven)((near, far, gap))
+
+    def resume(self, hops: pa.Table) -> None:
+        """Count a predecessor's repeats, as the builder will. Each end is still asked once more,
+        so that no link is proved across a route change."""
+        repeats = hops.filter(pc.equal(hops["step"], "prove"))[-KEPT_ENDS:]
+        heard = defaultdict[Sent, list[Address | None]](list)
+        for sent in sent_in(repeats):
+            probe = sent._replace(purpose=Purpose.LINK, responder=None, time=0.0, wait_s=0.0)
+            heard[probe].append(sent.responder)
+        for probe, (address, *others) in heard.items():
+            if address and set(others) <= {address}:
+                self._end(probe.again(), probe.hop_limit, address).answered += 1 + len(others)
 
     @property
     def aliased(self) -> Collection[Address]:
