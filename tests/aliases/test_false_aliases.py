@@ -12,7 +12,6 @@ from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import PortReply
 from tests.aliases.test_resolver import interfaces
 from tests.support.alias_signals import Responder, World
-from tests.support.known import known_issue
 from tests.support.scripted import Round
 
 BEFORE, SOURCE = parse("2001:db8:e::1"), parse("2001:db8:f::1")
@@ -68,7 +67,6 @@ class Busy(World):
         super().after(math.ceil(self.now + delay) - self.now, action)
 
 
-@known_issue("Two tests of counters in step")
 def test_two_tests_across_the_same_two_routers_do_not_bear_each_other_out():
     routers = [Responder(interfaces(name, 2), "counter") for name in "ab"]
     (world := Busy(routers)).add([each.addresses[0] for each in routers])
@@ -78,6 +76,20 @@ def test_two_tests_across_the_same_two_routers_do_not_bear_each_other_out():
     world.add([each.addresses[1] for each in routers])
     world.run()
     assert world.score()[0] == 1
+
+
+@pytest.mark.parametrize(("count", "size"), [(2, 3), (3, 2), (3, 3), (4, 2), (4, 3)])
+def test_a_ring_of_tests_does_not_bear_itself_out(count, size):
+    for seed in range(6):
+        routers = [Responder(interfaces(name, size), "counter") for name in "abcd"[:count]]
+        (world := Busy(routers, seed)).add([each.addresses[0] for each in routers])
+        world.run()
+        for n, router in enumerate(routers):
+            for address in router.addresses[1:]:
+                world.resolver.hint(address, routers[n - 1].addresses[0])
+        world.add([address for each in routers for address in each.addresses[1:]])
+        world.run()
+        assert world.score()[0] == 1
 
 
 def score_with_false_hints(world, crowd, random):

@@ -8,6 +8,7 @@ confirm one.
 import heapq
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
+from random import Random
 
 from hopfleet.aliases.counters import SLACK, Counter, Counters, Reading
 from hopfleet.aliases.probing import Prober, Retries, induce_id, read_id
@@ -48,6 +49,7 @@ class Speedtrap:
         self._table = Counters()
         self._counters: dict[Address, Counter] = {}
         self._retries = Retries()
+        self._random = Random(0)
         self.records = self._table.records
 
     async def adopt(self, counters: list[Counter]) -> bool:
@@ -132,7 +134,9 @@ class Speedtrap:
         are asked at once, so that two counters would give the same id.
 
         Other tests can drive two routers' counters in step, at the pace of their equal budgets.
-        Both then give the same ids. Such a turn proves nothing, and the test waits for calm.
+        Both then give the same ids. With a wide gap such a turn proves nothing, and the test waits
+        for calm. With a narrow one it proves little, and the next draws a number of ids that
+        another test cannot match but by chance.
         """
         speed = min(one.root.speed.most, other.root.speed.most)
         if reading is None or not reading.follows(lead, speed):
@@ -140,12 +144,14 @@ class Speedtrap:
         gap = reading.since(lead)
         density = self._table.density(reading)
         doubt = min(1.0, max(gap * density, LEAST_FIRST_DOUBT))
-        turn, rests, asks_both = 1, 0, False
+        turn, rests, asks_both, is_shadowed = 1, 0, False, False
         while one.may_be(other):  # which ends once another test has joined them, too
             if doubt <= MAX_DOUBT and turn > TURNS_A_SIDE + 1:
                 self._table.unite(one, other)
                 return True
             pushes = min(PUSHES + gap // 2, MOST_PUSHES) if gap < SLOW_GAP else 1
+            if is_shadowed:
+                pushes = self._random.randint(1, MOST_PUSHES)
             asked = [other] * pushes + [one, other] * MOST_PUSHES * asks_both
             pushed = [push for push in await self._tasks.gather(map(self._read, asked)) if push]
             if not pushed or not all(push.follows(lead, speed) for push in pushed):
@@ -159,7 +165,8 @@ class Speedtrap:
                 gap = wider
             # If our own probes made the gap, more of them would only widen it.
             asks_both = may_hide and not self._are_ours(lead)
-            if wider > MOST_PUSHES and not asks_both and self._are_in_step(pushed, lead.asked):
+            twice = [self._table.givers(push.id, lead.asked) > 1 for push in pushed]
+            if wider > MOST_PUSHES and not asks_both and any(twice):
                 if rests == MOST_RESTS:
                     return False
                 turn_s = last.answered - lead.asked
@@ -168,7 +175,8 @@ class Speedtrap:
                     return False
                 lead, rests = last, rests + 1
                 continue
-            doubt *= min(gap * TURN_DOUBT, MOST_TURN_DOUBT)
+            is_shadowed = all(twice)
+            doubt *= MOST_TURN_DOUBT if is_shadowed else min(gap * TURN_DOUBT, MOST_TURN_DOUBT)
             lead = last
             if turn % TURNS_A_SIDE == 0:
                 one, other, lead = other, one, min(pushed, key=last.since)
@@ -178,9 +186,6 @@ class Speedtrap:
     def _are_ours(self, lead: Reading) -> bool:
         """Whether our own probes drew the next few ids."""
         return all(self._table.givers(lead.id + n + 1, lead.asked) for n in range(MOST_PUSHES))
-
-    def _are_in_step(self, pushed: list[Reading], since: float) -> bool:
-        return any(self._table.givers(push.id, since) > 1 for push in pushed)
 
     async def _read(self, counter: Counter) -> Reading | None:
         counter.vantage, reading = await self._reread(counter.address, counter.vantage)
