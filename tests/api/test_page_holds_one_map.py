@@ -31,18 +31,25 @@ def test_a_maps_data_goes_with_its_heading(page, url, trouble):
 
 
 def test_a_graph_may_be_put_away_before_it_is_drawn(page, url):
-    held = []
-    page.route("**/vendor/*", lambda route: held.append(route))
     page.goto(url)
-    for view in "ASes", "Core routers", "ASes":
-        page.get_by_role("button", name=view).click()
-    while not held:
-        page.wait_for_timeout(50)
-    held[0].continue_()
+    page.get_by_role("button", name="ASes").wait_for()
+    page.locator("#overview .views").evaluate("v => [0, 1, 0].forEach(n => v.children[n].click())")
     expect(page.locator("#overview canvas").first).to_be_visible()
     page.get_by_label("Map").select_option("1")
     expect(page.locator("#changes")).to_contain_text("no earlier map")
     expect(page.locator("#overview canvas").first).to_be_visible()
+
+
+def test_an_open_page_needs_no_more_files_from_its_server(page, url):
+    held = []
+    page.route("**/v1/maps/*/overview*", lambda route: held.append(route))
+    page.goto(url)
+    while not held:
+        page.wait_for_timeout(50)
+    page.route("**/*.js", lambda route: route.abort())
+    held[0].continue_()
+    expect(page.locator("#overview canvas").first).to_be_visible()
+    page.unroute_all(behavior="ignoreErrors")
 
 
 def test_a_path_goes_when_another_is_asked_for(page, url):

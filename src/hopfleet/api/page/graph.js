@@ -1,5 +1,7 @@
 // A graph on a canvas, laid out and drawn by Cytoscape.js.
 
+import cytoscape from "./vendor/cytoscape-3.35.1.min.js";
+
 const SERIES = ["#1596a5", "#7d62d6", "#4682dd", "#d4589a", "#8a9a2b", "#9a6b4b"];
 const LABEL_WIDTH = 140; // pixels
 const drawn = new Set();
@@ -7,7 +9,7 @@ const drawn = new Set();
 /** Nodes have an `id` and a `group`, and edges a `source`, a `target` and `isSlow`. Both have a
  * `weight` and a `text`. Gives a function that marks changes, each at one node or between two. */
 export async function drawGraph(container, { nodes, edges, onPoint, onChoose }) {
-  const { default: cytoscape } = await import("./vendor/cytoscape-3.35.1.min.js");
+  await null; // the caller has yet to put the container on the page, which gives it a size
   if (!container.isConnected) return () => {};
   for (const old of drawn) if (!old.container()?.isConnected) drawn.delete(old), old.destroy();
   const colour = (name) => getComputedStyle(document.body).getPropertyValue(`--${name}`);
