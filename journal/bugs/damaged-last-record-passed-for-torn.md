@@ -4,11 +4,16 @@
 
 **Cause.** Nothing recorded how long a log was.
 
-**Fix.** A replica syncs a segment's new end to a file of its own, after the record and before it confirms that. A record that all had confirmed, and that nobody has now, is lost like any other.
+**Fix.** A replica syncs a segment's new end to a file of its own, after the record and before it confirms that. A record that a majority has noted, and that nobody has now, is lost like any other.
+If only some of the replicas that a reader hears have noted it, the reader asks the others.
 
-At first only a clean stop recorded the ends, which left out crashes. A mark behind the record would share its sector, and go with it.
+| tried before | why it failed |
+|---|---|
+| only a clean stop records the ends | It left out crashes |
+| a mark behind the record | It would share its sector, and go with it |
+| every replica that the reader hears must have noted it | A tester of the fix found that one which never had the record vetoed the verdict: 220 receipts, 215 rows. A segment that had lost all its records was not looked at either |
 
-**Left.** A tester of the fix found that a replica which never had the record vetoes that verdict. Damage on both other disks then loses it without a word (`test_also_if_one_replica_never_had_it`).
-Asking every replica, and counting a majority, has not been tried.
+One replica's note is not enough: its record may never have been confirmed, and the whole round would be set aside for it.
 
-**Test.** `test_so_does_a_last_record_that_is_damaged_everywhere` in `tests/store/test_restores.py`, and the next. **Cost:** a second fsync for each record.
+**Tests.** `test_so_does_a_last_record_that_is_damaged_everywhere` in `tests/store/test_restores.py`, and the next three.
+**Cost:** a second fsync for each record. While the replicas in reach are split on such a record, its log waits for another.

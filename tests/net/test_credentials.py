@@ -133,3 +133,15 @@ def test_no_other_file_is_taken_for_one(tmp_path, name):
     make_credentials(tmp_path)
     with pytest.raises(InputError, match="--revoke takes"):
         revoke(tmp_path, Path(name))
+
+
+def test_a_mistyped_file_revokes_none_of_the_others(tmp_path):
+    def run(second):
+        options = "--revoke", "agents/oslo.pem", "--revoke", second
+        return CliRunner().invoke(app, ["credentials", str(tmp_path), *options]).exit_code
+
+    make_credentials(tmp_path, ["oslo"])
+    leaked = agent_file(tmp_path, "oslo").read_bytes()
+    assert run("read.tokn") and agent_file(tmp_path, "oslo").read_bytes() == leaked
+    assert run("read.token") == 0 and agent_file(tmp_path, "oslo").read_bytes() != leaked
+    assert len((tmp_path / "revoked.txt").read_text().split()) == 2

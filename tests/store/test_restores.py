@@ -85,18 +85,36 @@ async def test_so_does_a_last_record_that_is_damaged_everywhere(cluster, end):
     assert isinstance(outcome, Lost)
 
 
-@known_issue("Damage can pass for a torn write")
-async def test_also_if_one_replica_never_had_it(cluster):
+@pytest.mark.parametrize("slow", ["r0", "r2"])
+@pytest.mark.parametrize("is_whole_file", [False, True])
+async def test_also_if_one_replica_never_had_it(cluster, slow, is_whole_file):
     await (await cluster.start()).settle()
     cluster.crash(2)
     await (await cluster.client().take_over(1, 0, epoch=1)).save(batch(0))
     cluster.crash()
     for segment in cluster.root.glob("r*/segments/shard0.*"):
         flip_bit(segment, segment.stat().st_size - 5)
+        if is_whole_file:
+            segment.write_bytes(b"")
     await (await cluster.start()).settle()
-    cluster.switch.delays_s[frozenset({"client", "r0"})] = 0.1
+    cluster.switch.delays_s[frozenset({"client", slow})] = 0.1
     (outcome,) = await asyncio.gather(cluster.client().read(1), return_exceptions=True)
     assert isinstance(outcome, Lost)
+
+
+@pytest.mark.parametrize("slow", ["r0", "r1"])
+async def test_one_that_only_a_minority_had_synced_does_not(cluster, slow):
+    await (await cluster.start()).settle()
+    await (log := await cluster.client().take_over(1, 0, epoch=1)).save(batch(0))
+    await asyncio.sleep(10)
+    cluster.crash(1, 2)
+    assert await stalls(log.save(batch(1)))
+    cluster.crash()
+    (segment,) = cluster.directory(0).glob("segments/shard0.*")
+    flip_bit(segment, segment.stat().st_size - 5)
+    await (await cluster.start()).settle()
+    cluster.switch.delays_s[frozenset({"client", slow})] = 0.1
+    assert numbers(await cluster.client().read(1)) == [0]
 
 
 async def test_one_that_a_power_cut_has_torn_everywhere_does_not(cluster):

@@ -32,8 +32,8 @@ def credentials(
     from hopfleet.net import authority
 
     agents = [vantage.name for vantage in read_vantages(vantages)] if vantages else []
-    for name in dict.fromkeys(revoke or ()):
-        agents += authority.revoke(directory, name)
+    if revoke:
+        agents += authority.revoke(directory, *revoke)
     authority.make_credentials(directory, agents, host or ())
     if revoke:
         print("Copy revoked.txt to every replica and worker, and restart them one at a time.")

@@ -86,31 +86,34 @@ def make_credentials(
         durable.replace(etcd_file(directory), etcd.issue("member", names, serves=True))
 
 
-def revoke(directory: Path, name: Path) -> list[str]:
-    """List one file as revoked, and delete it. Return the agent to issue it for again, if any."""
-    path = (directory / name).resolve()
-    directory, agents = directory.resolve(), []
+def revoke(directory: Path, *names: Path) -> list[str]:
+    """List all these files as revoked and delete them, or none. Return the agents among them."""
+    paths = {(directory / name).resolve() for name in names}
+    leaked = [_leaked(directory.resolve(), path) for path in sorted(paths)]
+    digests = sorted({*read_revoked(directory), *(digest_of(secret) for secret, _ in leaked)})
+    durable.replace(revoked_file(directory), "".join(f"{each}\n" for each in digests).encode())
+    for path in paths:
+        path.unlink()
+    return [holder.name for _, holder in leaked if holder and holder.role is Role.AGENT]
+
+
+def _leaked(directory: Path, path: Path) -> tuple[bytes, Peer | None]:
+    """What its holder shows, and who that is. Raise InputError unless it can be replaced."""
     is_token = path in (token_file(directory, Scope.READ), token_file(directory, Scope.TRACE))
     certificates = operator_file(directory), worker_file(directory), *directory.glob("agents/*.pem")
     if not ((is_token or path in certificates) and path.exists()):
         raise InputError(
-            f"--revoke takes read.token, api.token, operator.pem, worker.pem or agents/NAME.pem, "
-            f"which {directory} must have"
+            f"{path}: --revoke takes read.token, api.token, operator.pem, worker.pem or "
+            f"agents/NAME.pem, which {directory} must have"
         )
     if is_token:
-        secret = path.read_bytes().strip()
-    else:
-        _Authority(directory / "authority" / "fleet.pem", issued=path)  # or none could replace it
-        try:
-            certificate = x509.load_pem_x509_certificate(path.read_bytes())
-        except ValueError:
-            raise InputError(f"{path}: not usable as credentials") from None
-        agents = [holder.name] if (holder := holder_of(certificate)).role is Role.AGENT else []
-        secret = certificate.public_bytes(serialization.Encoding.DER)
-    digests = sorted({*read_revoked(directory), digest_of(secret)})
-    durable.replace(revoked_file(directory), "".join(f"{each}\n" for each in digests).encode())
-    path.unlink()
-    return agents
+        return path.read_bytes().strip(), None
+    _Authority(directory / "authority" / "fleet.pem", issued=path)
+    try:
+        certificate = x509.load_pem_x509_certificate(path.read_bytes())
+    except ValueError:
+        raise InputError(f"{path}: not usable as credentials") from None
+    return certificate.public_bytes(serialization.Encoding.DER), holder_of(certificate)
 
 
 def holder_of(certificate: x509.Certificate) -> Peer:

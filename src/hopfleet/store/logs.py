@@ -11,7 +11,7 @@ import os
 import secrets
 import time
 from collections import Counter
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple, TypeAlias
@@ -25,7 +25,7 @@ from hopfleet.store.disk import SEGMENTS
 from hopfleet.store.errors import PASSING, Corrupt, Lost, NotKept, raise_if_unwritable
 from hopfleet.store.files import Scratch
 from hopfleet.store.marks import EVENTS, JOB, MAP, Log, Marks, Segment, Term
-from hopfleet.store.protocol import TRANSFER_S, Holdings, Receipt, Record
+from hopfleet.store.protocol import CALL_S, TRANSFER_S, Holdings, Receipt, Record
 from hopfleet.store.quorum import RETRY_S, Replicas, merged
 from hopfleet.store.shelf import Shelf
 
@@ -74,8 +74,6 @@ class Snapshot:
     async def add(self, latest: Segment, replicas: Replicas) -> None:
         held = [each.segments.get(latest, protocol.Held()) for each in self._holdings.values()]
         end = max(each.end for each in held)
-        if all(each.lost_ends.get(latest, 0) > end for each in self._holdings.values()):
-            raise _Gap(latest, end)
         if end <= self.counts[latest]:
             return
         try:
@@ -125,6 +123,20 @@ class Snapshot:
 
 def _at(path: Path, offsets: segments.Offsets) -> dict[int, Location]:
     return {sequence: Location(path, sequence, offset) for sequence, offset in offsets.items()}
+
+
+def _doubtful_ends(
+    holdings: Collection[Holdings], latest: Mapping[Log, Segment], wanted: Callable[[Log], bool]
+) -> Counts:
+    """Where logs seem to end, if one of these replicas had synced more. A whole segment may be
+    gone, but its record 0 alone adds nothing to the log."""
+    ends: Counts = Counter()
+    for segment, synced in (item for each in holdings for item in each.lost_ends.items()):
+        if wanted(segment.log) and segment >= latest.get(segment.log, segment):
+            end = max(1, *(each.segments.get(segment, protocol.Held()).end for each in holdings))
+            if synced > end:
+                ends[segment] = end
+    return ends
 
 
 class Writer:
@@ -213,6 +225,8 @@ class Logs:
             ordered = sorted(listed, key=lambda segment: (segment.log.shard or 0, segment.term))
             latest = {segment.log: segment for segment in ordered if wanted(segment.log)}
             try:
+                for segment, end in _doubtful_ends(holdings.values(), latest, wanted).items():
+                    await self._check_end(segment, end)
                 snapshot = Snapshot(self._directory, holdings, had or Counter())
                 for segment in latest.values():
                     await snapshot.add(segment, self._replicas)
@@ -224,11 +238,26 @@ class Logs:
                 logger.warning("reading again: %s", error)
                 await asyncio.sleep(RETRY_S)
 
+    async def _check_end(self, segment: Segment, end: int) -> None:
+        """Raise _Gap if a majority has synced a further record, which was then confirmed."""
+
+        def having_synced(votes: Collection[Holdings]) -> list[Holdings]:
+            return [each for each in votes if each.lost_ends.get(segment, 0) > end]
+
+        def is_settled(votes: Collection[Holdings]) -> bool:
+            synced = having_synced(votes)
+            return any(map(replicas.is_majority, (synced, [v for v in votes if v not in synced])))
+
+        replicas = self._replicas
+        votes = await replicas.ask(lambda it: it.call(protocol.MERGE, Marks(), CALL_S), is_settled)
+        if replicas.is_majority(having_synced(votes.values())):
+            raise _Gap(segment, end)
+
     async def _is_lost(self, gap: _Gap) -> bool:
         """Only if every replica has caught up, and says so."""
         for client in self._replicas.clients:
             try:
-                holdings = await client.call(protocol.MERGE, Marks(), protocol.CALL_S)
+                holdings = await client.call(protocol.MERGE, Marks(), CALL_S)
             except PASSING:
                 return False
             is_held = gap.sequence in holdings.segments.get(gap.segment, ())
