@@ -110,3 +110,20 @@ def test_families_that_join_bring_their_bookings(routers):
 def test_a_very_tight_listed_router_stalls_no_neighbour():
     (routers := with_listed_hub(Budget(2, 5))).host({PIECE: HUB})
     assert not hasattr(routers[PIECE].router, "family")
+
+
+def test_a_change_in_a_large_family_does_not_stall_the_keeper(routers):
+    class Counted(dict):
+        writes = 0
+
+        def __setitem__(self, identity, load_s):
+            self.writes += 1
+            super().__setitem__(identity, load_s)
+
+    pieces = [b"\x30" + n.to_bytes(15) for n in range(300)]
+    routers.credit(dict.fromkeys(pieces, 1))
+    routers.host(dict.fromkeys(pieces, HUB))
+    routers.heated = Counted()
+    routers.host({pieces[0]: None})
+    assert routers.heated[pieces[1]] == pytest.approx(299 / 50)
+    assert routers.heated.writes < 2 * len(pieces)

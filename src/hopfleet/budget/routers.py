@@ -255,7 +255,11 @@ class Routers(dict[Address, Interface]):
             self._regroup([router])
 
     def review(self, router: Router) -> None:
-        """Renew its rates, and its heat."""
+        """Renew its rates, and its family's heat."""
+        self._heat(router.whole)
+        self._renew(router)
+
+    def _renew(self, router: Router) -> None:
         if not router.addresses:
             return
         load = router.replies + router.queued
@@ -266,8 +270,6 @@ class Routers(dict[Address, Interface]):
             router.review_replies = min(router.review_replies, router.replies + WARY_STEP)
         router.review_load = load * (1 + REVIEW_GROWTH) + LEAST_REVIEW_STEP
         full = router.pace if router.rate == router.pace.budget.rate else self.learned(router.rate)
-        if load or router.hosted:
-            self._heat(router.whole)
         self._allow(router)
         learned = router.limits.rates.values() if router.limits else ()
         router.limited = bool(learned)
@@ -330,6 +332,8 @@ class Routers(dict[Address, Interface]):
     def _heat(self, whole: Router) -> None:
         """The hottest router is so by its configured budget. Planners allow themselves shares of
         its load, and a learned limit must not let them ask more of every other router."""
+        if not (whole.addresses and (whole.replies + whole.queued or whole.hosted)):
+            return
         family = whole, *whole.hosted
         load_s = sum([each.replies + each.queued for each in family]) * whole.pace.slot_s
         if whole.hosted and whole.family.slot_s < self.usual.slot_s:
@@ -401,9 +405,10 @@ class Routers(dict[Address, Interface]):
                 self._open_family(whole, taken)
                 head = whole.family.head
                 pieces += [it for it in whole.hosted if getattr(it, "head", None) is not head]
+            self._heat(whole)
         for piece in wholes | dict.fromkeys(pieces):
             self._share_accounts(piece)
-            self.review(piece)
+            self._renew(piece)
 
     def _unite(self, piece: Router, host: Router) -> None:
         """Two families. A listed router leads, unless its place books its probes already."""
