@@ -7,7 +7,7 @@ An independent test of the fixes to answers. Pairs that had drawn only No Route 
 Since 62a06aa4, any refusal of another address was set aside if the target answered someone.
 
 ## Fix
-That holds only for the last hop, or a sender from which no link leads on. The real rounds were not repeated.
+That holds only for the last hop, or a sender from which no link leads on. A real round of that network then had no such pair.
 
 ## Test
 `test_a_vantage_that_lacks_a_route_does_not_borrow_the_targets_answer`.

@@ -13,7 +13,7 @@ from typer.testing import CliRunner
 from hopfleet import client
 from hopfleet.api.backend import SavedMaps
 from hopfleet.cli import app
-from hopfleet.core.errors import InputError
+from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.lab.simulator import simulate
 from tests.maps.test_path_tables import QUERIES
 from tests.support.lab import tiny
@@ -199,3 +199,12 @@ def test_long_lists_are_fetched_in_pages(url, maps, monkeypatch, limit):
     for line in ["crossing", busiest], ["drain", busiest], ["as", asn], ["unfinished"], ["watched"]:
         assert run(*line, *options, f"--api={url}") == run(*line, *options, "--map=map")
     assert run("diff", *options, f"--api={url}") == run("diff", *maps, *options)
+
+
+def test_a_server_that_ignores_the_offset_is_not_believed(url, monkeypatch):
+    monkeypatch.setattr(client, "MAX_ROWS", 20)
+    asker = client.Client(url)
+    ask, busiest = asker._ask, asker.overview().routers.nodes[0].name
+    monkeypatch.setattr(asker, "_ask", lambda *args, offset=0, **query: ask(*args, **query))
+    with pytest.raises(HopfleetError, match="ignores `offset`"):
+        asker.drain([busiest], limit=50)

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from hopfleet.api.backend import SavedMaps
 from hopfleet.client import Client
 from hopfleet.core import addresses
-from hopfleet.core.events import Kind
+from hopfleet.core.events import Example, Kind
 from hopfleet.core.findings import Ending
 from hopfleet.core.probes import Method, Outcome, Result
 from hopfleet.shard.live import _assuming_silence
@@ -92,6 +92,14 @@ def test_an_early_end_stands_only_where_the_map_bears_it_out(
 def test_an_event_has_pairs_after_its_map_is_pruned(url, fleet):
     fleet.report(replace(change(1, near=ip(2), far=ip(7)), map=77))
     assert ("v0", prefix(1)) in Client(url).event_pairs(1)
+
+
+@pytest.mark.parametrize("gone", [{"vantage": "retired"}, {"prefix": "3fff:77::/48"}])
+def test_an_event_outlives_its_vantage_or_its_prefix(url, fleet, gone):
+    named = {"vantage": "v0", "prefix": prefix(1)} | gone
+    example = Example(*named.values(), ip(80), (), ())
+    fleet.report(replace(change(1, kind=Kind.LATENCY, example=example, **named), map=77))
+    assert Client(url).event_pairs(1) == [tuple(named.values())] * ("prefix" in gone)
 
 
 def test_the_command_takes_patterns_files_routers_and_events(url, fleet, credentials, tmp_path):

@@ -82,3 +82,13 @@ def test_a_slow_last_router_makes_no_slow_link(tmp_path):
     sketch = timed(Sketch(), 0, {1: 1, 2: 3, 3: 85})
     sketch.hop(0, 0, 4, "2001:db8:1::1", outcome=Outcome.REACHED, rtt_ms=6)
     assert (delays(sketch.build(tmp_path))[2, 3] or 0) < 5
+
+
+def test_a_branch_that_is_slower_than_the_targets_flow_keeps_its_delays(tmp_path):
+    sketch = timed(Sketch(), 0, {1: 1, 2: 3, 3: 5, 5: 7})
+    sketch.hop(0, 0, 5, "2001:db8:1::1", outcome=Outcome.REACHED, rtt_ms=8)
+    sketch.link([2, 4, 6])
+    for flow in range(4, 8):
+        for hop, (router, rtt_ms) in enumerate({1: 1, 2: 3, 4: 83, 6: 85}.items(), 1):
+            sketch.hop(0, 0, hop, router, flow=flow, rtt_ms=rtt_ms)
+    assert delays(sketch.build(tmp_path))[2, 4] == 40

@@ -2,6 +2,7 @@
 
 import pytest
 
+from hopfleet.core.findings import Ending
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Hashed
 from tests.maps.test_false_branches import graft, take_turns
@@ -42,6 +43,23 @@ def test_a_tail_that_is_grafted_before_the_balancer_has_its_bases_branches(tmp_p
     listed = hops(sketch, tmp_path, 0, 1)
     assert all(map(set.__contains__, listed, [1, 2, 3, 30, 5, 8]))
     assert not any(6 in hop for hop in listed)
+
+
+def test_a_tail_lists_no_router_that_a_short_branch_of_its_base_met_early(tmp_path):
+    sketch, ways = Sketch(), ([1, 2, 3, 50], [1, 2, 4, 40, 41, 42, 51])
+    for prefix, rest in enumerate([[6, 7], [8]]):
+        for way in ways:
+            sketch.probe(0, prefix, way + rest)
+            sketch.link(way[1:] + rest, per_packet=True)
+        sketch.add("trees", prefix, 0 if prefix else None)
+        sketch.add("members", prefix, prefix)
+        sketch.add("ends", prefix, Ending.DARK, 0, 0, 7 + len(rest), rest[-1])
+    sketch.link([1, 2])
+    sketch.join(0, 0, [1])
+    sketch.onward(0, [*ways[1], 6, 7])
+    sketch.onward(1, [2, 3, 50, 6, 42, 51, 8])
+    listed = set().union(*hops(sketch, tmp_path, 0, 1))
+    assert 8 in listed and listed.isdisjoint({6, 7})
 
 
 def test_every_path_crosses_per_packet_branches_of_two_lengths(tmp_path):

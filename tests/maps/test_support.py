@@ -65,7 +65,7 @@ def ways_round(map_, router):
 @pytest.mark.parametrize("most_paths", [usage.MAX_PATHS, 0], ids=["exact", "estimate"])
 def test_a_way_round_is_seen_only_by_the_pairs_own_flows(tmp_path, monkeypatch, most_paths):
     monkeypatch.setattr(usage, "MAX_PATHS", most_paths)
-    sketch = Sketch(3, vantages=1, inventory={"three": [3]})
+    sketch = Sketch(3, vantages=1, inventory={"three": [3], "four": [4]})
     measure(sketch, 0, [1, 2, 3, 5], [1, 2, 4, 5])
     for member in 1, 2:
         sketch.add("members", member, 0)

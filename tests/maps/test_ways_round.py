@@ -20,6 +20,7 @@ from tests.support.lab import tiny
 from tests.support.maps import Sketch, ip
 
 PAIRS = 18
+OUT, MATE, OTHER = "2001:db8:e:1::1", "2001:db8:e:1::2", "2001:db8:e:2::1"
 PER_PACKET = "X", {"hashed": Hashed.PACKET}
 TRIGGERS = {"per_packet": PER_PACKET, "local": ("b", {"answers_from": "fd00::7"})}
 
@@ -189,3 +190,32 @@ def test_parallel_ways_out_into_a_loopback_are_no_way_round(tmp_path):
         map_.index = replace(map_.index, identities=Identities())  # as if the budget had missed it
         found = sum((tally(*each[1:]) for each in drains(network, map_, Truth(network))), Counter())
         assert not found["falsely seen"] + found["falsely inferred"]
+
+
+@pytest.mark.parametrize("inventory", [None, {"h": [OUT]}], ids=["unlisted", "half listed"])
+def test_a_sole_router_with_two_ways_out_has_no_way_round(tmp_path, inventory):
+    (sketch := Sketch(1, vantages=1, inventory=inventory)).route(0, 0, [100, OUT, MATE, 700, 900])
+    sketch.probe(0, 0, second := [100, OTHER, "2001:db8:e:2::2", 800, 900], flow=1)
+    sketch.link(second)
+    map_ = sketch.build(tmp_path)
+    for drained in ([OUT], []), ([OTHER], []), ([], [(ip(100), OUT)]):
+        answer = traffic.drain(map_, *drained)
+        assert (answer.pairs, answer.sole.pairs) == (1, 1), drained
+
+
+def test_an_unlisted_address_may_be_a_listed_routers(tmp_path):
+    (sketch := Sketch(1, vantages=1, inventory={"h": [200]})).route(0, 0, [100, 200, 400, 900])
+    sketch.probe(0, 0, second := [100, 300, 500, 900], flow=1)
+    sketch.link(second)
+    assert not traffic.through_router(sketch.build(tmp_path), "h").way_round.seen.pairs
+
+
+def test_two_counters_before_one_loopback_go_round_each_other(tmp_path):
+    (sketch := Sketch(2, vantages=1)).route(0, 0, [100, 200, 400, 900])
+    sketch.probe(0, 0, second := [100, 300, 400, 900], flow=1)
+    sketch.link(second)
+    sketch.route(0, 1, [100, 500, 600, 400, 800])
+    for side in 200, 300:
+        sketch.add("aliases", side, Signals.COUNTER, None)
+    answer = traffic.through_router(sketch.build(tmp_path), ip(200))
+    assert (answer.pairs, answer.sole.pairs) == (1, 0)

@@ -4,12 +4,15 @@ from typing import Any
 
 from msgspec.structs import astuple
 
+from hopfleet.core.errors import HopfleetError
 from hopfleet.maps import answers
 
 
 def extend(whole: object, page: object) -> int:
     """Add the next page to an answer. Returns the length of that page's longest list."""
     for ours, more in zip(_lists(whole), _lists(page), strict=True):
+        if more and more[:1] == ours[:1]:
+            raise HopfleetError("this server ignores `offset`: upgrade it, or lower the limit")
         ours.extend(more)
     lengths = list(map(len, _lists(page)))
     if isinstance(page, answers.Diff):  # these share one page

@@ -80,7 +80,8 @@ def trace(
         listed = read_pairs(pairs)
         wanted = list(zip(listed.vantages, prefix_column(listed.keys).to_pylist(), strict=True))
     elif event:
-        wanted = client.event_pairs(event, limit)
+        if not (wanted := client.event_pairs(event, limit)):
+            raise InputError(f"no kept map has a pair that event {event} touches")
     else:
         wanted = client.crossing_pairs(crossing or "", limit=limit)
     if not 0 < len(wanted) <= MAX_TRACED:

@@ -52,7 +52,19 @@ def with_events(map_: Map, route: DetailedRoute, events: Iterable[Event]) -> Det
 
 
 def touched_pairs(map_: Map, event: Event, limit: int) -> list[Pair]:
-    """Some of them, the event's own example first."""
+    """Some of them, the event's own example first. The map need not be the event's."""
+    try:
+        pairs = _pairs_of(map_, event, limit)
+    except InputError:  # it was made without that link, vantage or prefix
+        pairs = []
+    example = event.example
+    if example and example.vantage in map_.vantage_ids:
+        own = Pair(example.vantage, example.prefix)
+        pairs = [own, *(each for each in pairs if each != own)]
+    return pairs[:limit]
+
+
+def _pairs_of(map_: Map, event: Event, limit: int) -> list[Pair]:
     if event.kind not in _OF_LINKS and (event.prefix or event.asn):
         vantages = [map_.vantage_id(event.vantage)] if event.vantage else range(len(map_.vantages))
         if event.prefix:
@@ -60,14 +72,6 @@ def touched_pairs(map_: Map, event: Event, limit: int) -> list[Pair]:
         else:
             asns = map_.announcements.of_targets(np.arange(len(map_.index.prefixes.key)))
             prefixes = np.flatnonzero(asns == event.asn)
-        pairs = pairs_among(map_, np.array(vantages), prefixes, limit)
-    elif event.near:
-        far = event.far if event.kind in _OF_LINKS else None
-        try:
-            pairs = crossing_pairs(map_, event.near, far or "", limit)
-        except InputError:  # a link that came back after this map was made without it
-            pairs = []
-    else:
-        pairs = []
-    own = [Pair(event.example.vantage, event.example.prefix)] if event.example else []
-    return (own + [each for each in pairs if each not in own])[:limit]
+        return pairs_among(map_, np.array(vantages), prefixes, limit)
+    far = event.far if event.kind in _OF_LINKS else None
+    return crossing_pairs(map_, event.near, far or "", limit) if event.near else []

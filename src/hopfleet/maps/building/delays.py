@@ -45,13 +45,14 @@ class LateSenders:
 
 
 def _overtaken(hops: pa.Table) -> pa.ChunkedArray:
-    """The routers whose quickest reply to a vantage took longer than one from such a target."""
+    """The routers whose quickest reply to a vantage took longer than the target's to a flow that
+    met them. Another flow may take a quicker branch."""
     is_expiry = pc.equal(hops["outcome"], Outcome.TIME_EXCEEDED.value)
     is_arrival = pc.and_not(pc.equal(hops["responder"], hops["target"]), is_expiry)
-    hops = hops.select(["responder", "rtt_ms", *(pair := ["vantage", "prefix"])])
+    hops = hops.select(["responder", "rtt_ms", *(flow := ["vantage", "method", "target", "flow"])])
     arrived, expired = hops.filter(is_arrival), hops.filter(is_expiry)
-    arrived = arrived.group_by(pair, use_threads=False).aggregate([("rtt_ms", "min")])
-    both = expired.join(arrived, pair, join_type="inner", use_threads=False)
+    arrived = arrived.group_by(flow, use_threads=False).aggregate([("rtt_ms", "min")])
+    both = expired.join(arrived, flow, join_type="inner", use_threads=False)
     least = both.group_by(["responder", "vantage"], use_threads=False).aggregate(
         [("rtt_ms", "min"), ("rtt_ms_min", "min")]
     )

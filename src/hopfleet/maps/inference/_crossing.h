@@ -170,7 +170,7 @@ static Crossing cross(const Pair *p, const Subject *s, Id clear[REMEMBERED]) {
     c.listed = sightings_in(&path.cells, path.branches);
     c.parts = seen_crossing(p, s);
     add_listed(s, &path, c.listed, &c.parts);
-    if (is_off_its_tree(p, &c.graph)) c.graph = (Graph){0};
+    if (is_off_its_tree(p, &c.graph) || strays_into_base(p, &spine)) c.graph = (Graph){0};
     Id *addresses = c.graph.addresses.at;
     for (int k = 0; k < c.graph.addresses.count; k++) addresses[k] = unmask(p, addresses[k]);
     for (const Edge *edge = c.graph.edges; edge != c.graph.edges + c.graph.count; edge++)

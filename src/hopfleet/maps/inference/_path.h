@@ -160,11 +160,13 @@ static Path list_hops(const Pair *p, const Cells *spine, const Graph *graph, Lis
     ANSWERING(column, cells)
         if (has_got(own, KEY(column, cells->at[column]))) path.measured |= just(column);
 
-    List merged = merging(p, cells);
+    List merged = merging(p, cells), beyond = past_shared(p, spine);
+    KEEP(met, merged, !holds(beyond, LOW(met)));
+    if (!is_traced) extend(&extra, scattered(p));
+    KEEP(met, extra, !holds(beyond, LOW(met)));
     extend(&extra, own->heard);
     extend(&extra, merged);
     if (!is_traced) extend(&extra, lent(p, results[TREE].heard, path.measured));
-    if (!is_traced) extend(&extra, scattered(p));
     keep_first_turn(p, &extra);
     extend(&extra, branches);
 

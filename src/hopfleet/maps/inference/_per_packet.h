@@ -35,6 +35,41 @@ static List past_graft(const Pair *p) {
     return nodes;
 }
 
+/* The sightings past the spine's steady routers, from all vantages toward a tree. */
+static List scatter_toward(const Index *ix, const Cells *spine, Id tree) {
+    List found = {0};
+    ANSWERING(column, spine)
+        ROWS(row, rows_at(&ix->scatter_key, KEY(tree, node_of(ix, spine->at[column]))))
+            push(&found, KEY(column + at(&ix->scatter_hops, row), at(&ix->scatter_address, row)));
+    KEEP(met, found, HIGH(met) < MAX_HOP_LIMIT);
+    sort(&found);
+    return found;
+}
+
+/* The base's addresses that lie past all that answered toward the tail too. A short branch brings
+   them to early hops, so only the furthest sightings tell the order. */
+static List past_shared(const Pair *p, const Cells *spine) {
+    const Index *ix = p->ix;
+    List shared = {0}, found = {0};
+    if (p->loops || !count_of(under(&ix->scatter_key, p->base))) return found;
+    List base = scatter_toward(ix, spine, p->base);
+    int furthest = 0;
+    EACH(met, base)
+        if (has(&ix->wavering_key, p->tree, LOW(met))) enter(&shared, node_of(ix, LOW(met)));
+    EACH(met, base)
+        if (holds(shared, node_of(ix, LOW(met)))) furthest = HIGH(met);
+    EACH(met, base)
+        if (furthest && HIGH(met) > furthest) enter(&found, LOW(met));
+    return found;
+}
+
+static bool strays_into_base(const Pair *p, const Cells *spine) {
+    List beyond = past_shared(p, spine);
+    EACH(address, beyond)
+        if (passes(spine, address)) return true;
+    return false;
+}
+
 /* What the vantage met toward the tree's base, behind such a balancer and not past the graft. */
 static List scattered(const Pair *p) {
     const Index *ix = p->ix;
@@ -71,25 +106,16 @@ static List scattered(const Pair *p) {
     return heard;
 }
 
-/* The sightings past the spine's steady routers, from all vantages toward a tree. */
-static List scatter_toward(const Index *ix, const Cells *spine, Id tree) {
-    List found = {0};
-    ANSWERING(column, spine)
-        ROWS(row, rows_at(&ix->scatter_key, KEY(tree, node_of(ix, spine->at[column]))))
-            push(&found, KEY(column + at(&ix->scatter_hops, row), at(&ix->scatter_address, row)));
-    KEEP(met, found, HIGH(met) < MAX_HOP_LIMIT);
-    sort(&found);
-    return found;
-}
-
 static bool has_scatter(const Pair *p) {
     return !p->loops && count_of(under(&p->ix->scatter_key, p->tree));
 }
 
-/* Whether a spine misses its last hop, or leaves its steady part by an unproved silence. */
+/* Whether a spine takes a router of its base's alone, misses its last hop, or leaves its steady
+   part by an unproved silence. */
 static bool seems_mixed(const Pair *p, const Cells *spine) {
     Id last_hop = at(&p->ix->prefixes_last_hop, p->prefix), near = NONE;
     int next = 0;
+    if (strays_into_base(p, spine)) return true;
     ANSWERING(column, spine) {
         Id node = node_of(p->ix, spine->at[column]);
         if (column > next && near != NONE && has(&p->ix->scatter_key, p->tree, near) &&
@@ -107,9 +133,10 @@ static List rebuild(const Pair *p, Cells *spine) {
     const Index *ix = p->ix;
     Id last_hop = at(&ix->prefixes_last_hop, p->prefix);
     List found = scatter_toward(ix, spine, p->tree), base = scatter_toward(ix, spine, p->base);
-    List shared = {0};
+    List shared = {0}, beyond = past_shared(p, spine);
     int graft = 0, end = WIDTH;
     /* The base's count as far as the tail is known to share its routers. */
+    KEEP(met, base, !holds(beyond, LOW(met)));
     EACH(met, base) {
         bool is_own = has(&ix->wavering_key, p->tree, LOW(met));
         is_own |= has(&ix->onward_key, p->tree, LOW(met));
