@@ -39,6 +39,7 @@ class Witness(msgspec.Struct, frozen=True):
     address: str  # that used to answer it
     now: str | None = None  # of a reroute: who answers it since
     ending: str | None = None  # of an outage: how its trace used to end
+    prefix: str | None = None  # that its target stands for
 
 
 class Event(msgspec.Struct, frozen=True, kw_only=True):
@@ -63,6 +64,7 @@ class Event(msgspec.Struct, frozen=True, kw_only=True):
     paths: int = 0
     vantages: int = 0
     prefixes: int = 0
+    of_vantages: int = 0  # of an outage: how many the fleet had
     example: Example | None = None
     witnesses: tuple[Witness, ...] = ()
     rtt_before_ms: float | None = None

@@ -65,18 +65,25 @@ class Asker:
         made = ((each, flows.of_key(*each[:3])) for each in dict.fromkeys(flow_hops))
         return [each for each, it in made if it.vantage in alive and it.target not in blocklist]
 
-    def unblocked(self, flow_hop: FlowHop) -> FlowHop:
-        """If its target is blocked, the same toward a prefix that is likely routed alike."""
-        baseline, blocklist = self._baseline, self._prober.blocklist
-        if baseline.flows.of_key(*flow_hop[:3]).target not in blocklist:
-            return flow_hop
+    def is_blocked(self, flow_hop: FlowHop) -> bool:
+        return self._baseline.flows.of_key(*flow_hop[:3]).target in self._prober.blocklist
+
+    def fellows(self, flow_hop: FlowHop) -> Iterator[FlowHop]:
+        """Itself or, if its target is blocked, the same toward prefixes that may go its way."""
+        baseline = self._baseline
+        if not self.is_blocked(flow_hop):
+            yield flow_hop
+            return
         for group in baseline.routing_class, baseline.origin:
             fellows = np.flatnonzero((group == group[flow_hop.prefix]) & (baseline.target != NONE))
             for n in baseline.flows.random.sample(range(len(fellows)), min(len(fellows), FELLOWS)):
                 other = baseline.flows.other(flow_hop._replace(prefix=fellows.item(n)))
-                if baseline.flows.of_key(*other[:3]).target not in blocklist:
-                    return other
-        return flow_hop
+                if not self.is_blocked(other):
+                    yield other
+
+    def unblocked(self, flow_hop: FlowHop) -> FlowHop:
+        """For a search. What it fails to meet says nothing, as in `stand_ins`."""
+        return next(self.fellows(flow_hop), flow_hop)
 
     def from_elsewhere(self, flow_hop: FlowHop, count: int) -> list[FlowHop]:
         """New flows toward its prefix, from other vantages as far as there are any."""

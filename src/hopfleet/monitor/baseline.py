@@ -7,7 +7,6 @@ from random import Random
 from typing import NamedTuple, TypeAlias
 
 import numpy as np
-from msgspec.structs import replace
 
 from hopfleet.core.addresses import BLOCK_BYTES, Address, parse, text
 from hopfleet.core.events import Witness
@@ -192,6 +191,10 @@ class Baseline:
     def prefix_text(self, prefix: int) -> str:
         return self.map.prefix_texts(np.array([prefix]))[0]
 
+    def prefix_id(self, prefix: str) -> int:
+        network, length = prefix.split("/")
+        return int(self.map.exact(keys_of([Prefix(parse(network), int(length))]))[0])
+
     def asn(self, prefix: int) -> int | None:
         return int(self._asn[prefix]) or None
 
@@ -211,38 +214,22 @@ class Baseline:
 
     def witness(self, flow_hop: FlowHop, address: Address) -> Witness:
         name, flow = self.map.vantages[flow_hop.vantage].name, self.flows.of_key(*flow_hop[:3])
-        return Witness(name, text(flow.target), flow.number, flow_hop.hop, text(address))
+        probe = text(flow.target), flow.number, flow_hop.hop
+        return Witness(name, *probe, text(address), prefix=self.prefix_text(flow_hop.prefix))
 
-    def flow_hops_for(self, witnesses: Iterable[Witness]) -> dict[FlowHop, Witness]:
-        """Those whose flows can still be sent. They may be of an earlier map."""
-        flow_hops = {}
-        for each in witnesses:
-            flow_hop = self._flow_of(each)
-            if self._is_allowed(flow_hop):
-                flow_hops[flow_hop.at(each.hop)] = each
-        return flow_hops
+    def flow_hops_for(self, flows: Iterable[tuple[FlowHop, Witness]]) -> dict[FlowHop, Witness]:
+        """Those that can still be sent, at their witnesses' hops."""
+        return {flow.at(each.hop): each for flow, each in flows if self.is_allowed(flow)}
 
-    def own_flows_for(self, witnesses: Iterable[Witness]) -> dict[FlowHop, Witness]:
-        """At their prefixes' last hops. The operator may have named another host, which need not
-        answer, or have replaced all their vantages."""
-        flows, own_flows = {self._flow_of(each): each for each in witnesses}, {}
-        is_orphaned = all(it.vantage == NONE or self.sender[it.vantage] == NONE for it in flows)
-        for flow, each in flows.items():
-            vantage = int(self.sender.argmax()) if is_orphaned else flow.vantage
-            if flow.prefix != NONE and self._is_allowed(own := self.own_flow(vantage, flow.prefix)):
-                if self.flows.of_key(*own[:3]).target == parse(each.target):
-                    own = own._replace(key=flow.key)
-                elif each.ending == "reached" and self.end[flow.prefix] != End.REACHED:
-                    each = replace(each, ending="dark")
-                own_flows[own] = each
-        return own_flows
-
-    def _flow_of(self, witness: Witness) -> FlowHop:
+    def flow_of(self, witness: Witness) -> FlowHop:
+        """Its prefix is NONE unless that still has its target: a covering one has another."""
         target, vantage = parse(witness.target), self.map.vantage_ids.get(witness.vantage, NONE)
         prefix = int(self.map.longest(keys_of([Prefix(target, 128)]))[0])
+        if self.index.prefixes.address[prefix : prefix + 1].tobytes()[:14] != target[:14]:
+            prefix = NONE
         return FlowHop(vantage, prefix, int.from_bytes(target[14:]) << 16 | witness.flow, 1)
 
-    def _is_allowed(self, flow_hop: FlowHop) -> bool:
+    def is_allowed(self, flow_hop: FlowHop) -> bool:
         return NONE not in flow_hop and bool(self.allows(np.array([flow_hop], FLOW_HOP))[0])
 
 

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from hopfleet.core.addresses import parse, text
 from hopfleet.core.events import Event, Kind
 from hopfleet.maps.arrays import NONE
+from hopfleet.monitor import stand_ins
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import FlowHop
 from hopfleet.monitor.courses import Course, Times
@@ -47,7 +48,10 @@ class Failures:
         downs = [each for each in story if each.kind is Kind.LINK_DOWN]
         event = downs[-1] if downs else last
         by_flow = groupby(event.witnesses, attrgetter("vantage", "target", "flow"))
-        probes = [baseline.flow_hops_for(some) for _, some in by_flow]
+        probes = [
+            baseline.flow_hops_for((stand_ins.flow_of(baseline, event, it), it) for it in some)
+            for _, some in by_flow
+        ]
         flows = [{at: parse(it.address) for at, it in some.items()} for some in probes if some]
         near, far = (baseline.id(parse(end or "::")) for end in (event.near, event.far))
         # A newer map may have that far address only after other routers.

@@ -10,7 +10,7 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.events import Event
 from hopfleet.core.tasks import Task, Turnstile
 from hopfleet.maps.arrays import NONE, Array
-from hopfleet.monitor import locating
+from hopfleet.monitor import locating, stand_ins
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import FlowHop
 from hopfleet.monitor.blame import Blame
@@ -201,21 +201,17 @@ class Links:
 
     def _listing(self, wire: int) -> list[FlowHop]:
         """Some pairs that the map takes to cross it."""
-        wires = self._wires
-        flow_hops = self._impact.pairs_across(wires.far.item(wire), self._asker.senders, NEW_FLOWS)
-        listing = (each for each in flow_hops if wire in wires.on(wires.baseline.listed(each)))
-        return [self._asker.unblocked(wires.baseline.flows.other(each)) for each in listing]
+        wires, asker = self._wires, self._asker
+        flow_hops = self._impact.pairs_across(wires.far.item(wire), asker.senders, NEW_FLOWS)
+        return stand_ins.across(wires, asker, wire, map(wires.baseline.flows.other, flow_hops))
 
     def _stand_ins(self, wire: int) -> list[FlowHop]:
         """For witnesses that are blocked or away: flows whose paths have no branch beside it, or
         else the same vantages' toward prefixes that are routed alike."""
-        baseline, asker = self._wires.baseline, self._asker
-        far, present = (
-            baseline.address(self._wires.far.item(wire)),
-            asker.present(self._listing(wire)),
-        )
-        sure = [each for each in present if far in baseline.sure(baseline.listed(each)).values()]
-        return sure or asker.present(map(asker.unblocked, self._wires.flow_hops(wire)))
+        wires, baseline = self._wires, self._wires.baseline
+        far, listing = baseline.address(wires.far.item(wire)), self._listing(wire)
+        sure = [it for it in listing if far in baseline.sure(baseline.listed(it)).values()]
+        return sure or stand_ins.across(wires, self._asker, wire, wires.flow_hops(wire))
 
     def _standing(self, wire: int) -> list[FlowHop]:
         return [

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from hopfleet.core.addresses import text
 from hopfleet.core.events import Event, Kind, Witness
+from hopfleet.monitor import stand_ins
 from hopfleet.monitor.asking import PATIENT_S, Asker
 from hopfleet.monitor.baseline import FlowHop
 from hopfleet.monitor.courses import Course, Times
@@ -53,7 +54,7 @@ class Outages:
         baseline, event = self._baseline, story[-1]
         opened = next((each for each in reversed(story) if each.state), event)
         by_origin = defaultdict[int, dict[FlowHop, Witness]](dict)
-        for at, it in baseline.own_flows_for(opened.witnesses).items():
+        for at, it in stand_ins.of_outage(baseline, opened).items():
             by_origin[baseline.origin.item(at.prefix)][at] = it
         for witnesses in by_origin.values():
             known = self._of(first := next(iter(witnesses)))
@@ -137,7 +138,7 @@ class Outages:
         return askable
 
     def _is_everyones(self, event: Event | None) -> bool:
-        return bool(event and event.vantages >= len(self._baseline.sender))
+        return stand_ins.is_everyones(self._baseline, event)
 
     async def _review(self, outage: _Outage, flow_hop: FlowHop, seen: Course, times: Times) -> None:
         """Survey it, and report the result if that flow is still as it was `seen` afterwards."""
@@ -210,6 +211,7 @@ class Outages:
         return replace(
             first.event(Kind.UNREACHABLE, subject, state, times, self._prober.now, touched),
             near=text(first.last) if first.last and has_one_stop else None,
+            of_vantages=len(baseline.sender),
             asn=baseline.asn(first.flow_hop.prefix),
             prefix=shown.prefix if touched.prefixes == 1 else None,
             vantage=shown.vantage if touched.vantages == 1 < len(baseline.sender) else None,

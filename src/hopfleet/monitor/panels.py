@@ -23,8 +23,9 @@ class Panel:
         self._old: dict[FlowHop, Hops] = {}  # who answered there, unless it has gone back
 
     def resume(self, event: Event) -> None:
-        shown = event.example
-        for flow_hop, it in self._baseline.flow_hops_for(event.witnesses).items():
+        baseline, shown = self._baseline, event.example
+        flows = ((baseline.flow_of(each), each) for each in event.witnesses)
+        for flow_hop, it in baseline.flow_hops_for(flows).items():
             way = self.ways.setdefault(flow := flow_hop.at(1), {})
             self.steady_at[flow] = event.confirmed
             self._marks.setdefault(flow, []).append(it.hop)

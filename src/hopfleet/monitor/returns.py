@@ -89,8 +89,9 @@ class Vigil:
         return next(filter(shows_it, await asker.traces(it.flow_hop for it in shown)), None)
 
     def _of_some_origins(self) -> list[Answers]:
-        """Any one of them may be cut off."""
-        origin, flows = self._baseline.origin.item, self._present() or self.flows
+        """Any one of them may be cut off. Each has crossed the link, which a stand-in may not."""
+        origin = self._baseline.origin.item
+        flows = [*filter(self._asker.present, self.flows)] or self.flows
         return [*{origin(_far(each).prefix): each for each in flows}.values()][:ORIGINS]
 
     def _present(self) -> list[Answers]:

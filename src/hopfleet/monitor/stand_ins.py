@@ -1,0 +1,67 @@
+"""Flows that are asked in place of a subject's own, when those are blocked, away or replaced.
+
+Any flow that crosses a link shows that it works. But that a flow misses a link, or gets to an
+origin, is evidence only if it is on record as having crossed that link, or lost that prefix.
+"""
+
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from hopfleet.core.addresses import parse
+from hopfleet.core.events import Event, Witness
+from hopfleet.maps.arrays import NONE
+from hopfleet.monitor.asking import Asker
+from hopfleet.monitor.baseline import Baseline, End, FlowHop
+from hopfleet.monitor.wires import Wires
+
+
+def across(wires: Wires, asker: Asker, wire: int, flow_hops: Iterable[FlowHop]) -> list[FlowHop]:
+    """For each, itself or else a flow toward a like prefix, if the map has its pair cross it."""
+
+    def lists_it(flow_hop: FlowHop) -> bool:
+        return wire in wires.on(wires.baseline.listed(flow_hop))
+
+    chosen = (next(filter(lists_it, asker.fellows(each)), None) for each in flow_hops)
+    return asker.present(filter(None, chosen))
+
+
+def is_everyones(baseline: Baseline, event: Event | None) -> bool:
+    """Whether all vantages have lost it, then and now. Only then may one stand in for another."""
+    return bool(event and event.vantages >= max(event.of_vantages, len(baseline.sender)))
+
+
+def of_outage(baseline: Baseline, event: Event) -> dict[FlowHop, Witness]:
+    """Its witnesses' flows today, at their prefixes' last hops. A new host need not answer, and
+    the operator may have replaced all their vantages."""
+    flows, found = {flow_of(baseline, event, each): each for each in event.witnesses}, {}
+    is_orphaned = all(it.vantage == NONE or baseline.sender[it.vantage] == NONE for it in flows)
+    is_anyones = is_orphaned and is_everyones(baseline, event)
+    for flow, each in flows.items():
+        vantage = int(baseline.sender.argmax()) if is_anyones else flow.vantage
+        own = baseline.own_flow(vantage, flow.prefix) if flow.prefix != NONE else flow
+        if baseline.is_allowed(own):
+            if baseline.flows.of_key(*own[:3]).target == parse(each.target):
+                own = own._replace(key=flow.key)
+            elif each.ending == "reached" and baseline.end[flow.prefix] != End.REACHED:
+                each = replace(each, ending="dark")
+            found[own] = each
+    return found
+
+
+def has_left_the_job(baseline: Baseline, event: Event) -> bool:
+    """Whether no flow can stand for an outage, even after the next round."""
+    names = {each.name for each in baseline.job.vantages}
+    kept = (it for it in event.witnesses if it.vantage in names or is_everyones(baseline, event))
+    prefixes = (flow_of(baseline, event, each).prefix for each in kept)
+    return all(each == NONE or baseline.target[each] == NONE for each in prefixes)
+
+
+def flow_of(baseline: Baseline, event: Event, witness: Witness) -> FlowHop:
+    """Its own, or else the same toward the host that the operator has since named in its prefix."""
+    flow, shown = baseline.flow_of(witness), event.example
+    # An earlier release has named only its example's prefix.
+    prefix = witness.prefix or (shown and shown.target == witness.target and shown.prefix)
+    if flow.prefix == NONE and prefix:
+        return flow._replace(prefix=baseline.prefix_id(prefix))
+    return flow

@@ -1,0 +1,97 @@
+"""After an operator's edit, no flow testifies about a subject that it never saw."""
+
+import dataclasses
+
+import numpy as np
+from msgspec.structs import replace
+
+from hopfleet.core.job import Prefix, Targets
+from hopfleet.lab.emulator import Routers
+from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.lab.emulator.tables import Fate
+from hopfleet.lab.simulator import simulate
+from hopfleet.lab.simulator.watch import Watch
+from tests.monitor.scenes import Scene, Sketch, next_round
+
+
+def two_origins():
+    return Drawing().sites("core P e# last#", 2, 2, [Fate.ANSWERS])
+
+
+def blocking(scene, prefixes):
+    blocked = (Prefix(bytes(scene.job.targets.network[each]), 48) for each in prefixes)
+    return dataclasses.replace(scene.job, blocklist=tuple(blocked))
+
+
+def without(job, prefix):
+    columns = (getattr(job.targets, each.name) for each in dataclasses.fields(Targets))
+    return dataclasses.replace(job, targets=Targets(*(np.delete(it, prefix, 0) for it in columns)))
+
+
+def test_a_covering_prefix_ends_no_outage(tmp_path):
+    scene = Scene(two_origins(), tmp_path / "first")
+    scene.network.prefixes["fate"][1] = Fate.NO_ROUTE
+    (event,) = scene.watch().run(130)
+    (job := without(scene.job, 1)).targets.length[0] = 32
+    later = simulate(scene.network, job, tmp_path / "second").map_dir
+    assert not Watch(scene.network, job, later, events=(event,)).run(100)
+
+
+def cutting_off(watch, vantages):
+    """From the first origin, past its provider."""
+    draft = watch.routers.draft
+
+    def cut(vantage, method, target, label, ports, hop_limit, sent_s):
+        is_cut = vantage in vantages and hop_limit > 4 and target[:4] == first
+        return None if is_cut else draft(vantage, method, target, label, ports, hop_limit, sent_s)
+
+    first, watch.routers.draft = bytes(watch._job.targets.network[0, :4]), cut
+    return watch
+
+
+def test_a_vantage_that_never_lost_an_origin_ends_no_outage(tmp_path):
+    scene = Scene(two_origins(), tmp_path, watched=((2, 0),))
+    (event,) = cutting_off(scene.watch(), {2}).run(130)
+    *others, last = scene.job.vantages
+    vantages = *others, replace(last, address=last.address[:15] + b"\x99")
+    watch = scene.watch(dataclasses.replace(scene.job, vantages=vantages), events=(event,))
+    assert not cutting_off(watch, {2}).run(100)
+
+
+def test_a_fleet_that_has_shrunk_ends_no_outage_of_those_that_have_left(tmp_path):
+    scene = Scene(two_origins(), tmp_path / "first")
+    (event,) = cutting_off(scene.watch(), {1, 2}).run(130)
+    job = dataclasses.replace(scene.job, vantages=scene.job.vantages[:1])
+    later = simulate(scene.network, job, tmp_path / "second").map_dir
+    assert not Watch(scene.network, job, later, events=(event,)).run(100)
+
+
+def route_by_prefix(monkeypatch, sketch, is_turned):
+    """Packets for which `is_turned(target)` go as if the link from A to x were down, and the
+    others as if that to y were."""
+    draft, network = Routers.draft, sketch.network
+    ways = [Routers(network.without_link(sketch.link(ends)), 0) for ends in ("A y", "A x")]
+    monkeypatch.setattr(Routers, "draft", lambda _, *it: draft(ways[is_turned(it[2])], *it))
+
+
+def forked():
+    return Drawing().link("core A x|y B").sites("B e# last#", 2, 6, [Fate.ANSWERS])
+
+
+def test_flows_that_never_crossed_a_link_do_not_show_it_down(tmp_path, monkeypatch):
+    route_by_prefix(monkeypatch, Sketch(forked()), lambda target: target[5] >= 3)
+    scene = Scene(forked(), tmp_path)
+    assert not scene.watch(blocking(scene, [0, 1, 2, 6, 7, 8])).run(130)
+
+
+def test_flows_that_never_crossed_a_link_show_no_relapse(tmp_path, monkeypatch):
+    is_down = False
+    route_by_prefix(monkeypatch, Sketch(forked()), lambda target: is_down or target[5] >= 3)
+    watch = (scene := Scene(forked(), tmp_path / "first")).watch()
+    is_down = True
+    assert scene.told(watch.run(80) + next_round(watch, tmp_path)) == ["link_down A x"]
+    watch.run(130)
+    is_down = False
+    assert scene.told(watch.run(60)) == ["link_up A x"]
+    watch._prober.revise(blocking(scene, [0, 1, 2, 6, 7, 8]).without_targets())
+    assert not watch.run(130)
