@@ -7,6 +7,7 @@ import sys
 import threading
 import time
 from itertools import islice
+from unittest.mock import AsyncMock
 from urllib.error import HTTPError
 from urllib.request import Request, urlopen
 
@@ -146,6 +147,19 @@ def test_the_metrics_have_events_and_watched_pairs(url):
     assert 'hopfleet_events_total{kind="link_down"} 1.0' in lines
     assert f"hopfleet_pair_reachable{pair} 0.0" in lines
     assert f"hopfleet_pair_rtt_seconds{pair} 0.012" in lines
+
+
+def test_a_lost_pair_stays_in_the_metrics_while_no_leader_answers(url, fleet, monkeypatch):
+    def scraped():
+        with urlopen(f"{url}/metrics") as response:
+            return re.findall(r"^hopfleet_pair_reachable\S* (.*)", response.read().decode(), re.M)
+
+    monkeypatch.setattr(fleet, "time", time.time() - 100)
+    assert scraped() == ["0.0"]
+    monkeypatch.setattr(fleet, "monitoring", AsyncMock(return_value=None))
+    assert scraped() == ["0.0"]
+    monkeypatch.setattr(feed, "READING_S", 10)
+    assert scraped() == []
 
 
 def test_the_page_shows_events_as_they_come(url, fleet, page):

@@ -65,6 +65,8 @@ def test_origins_that_join_a_shared_event_are_saved_without_another():
         assert [len(it.witnesses) for it in (*each.events, *each.history(0))] == [1, 3]
     kept.apply(kept.entry_for([lost(3), change("reach past x", "", at=200, kind=Kind.REACHABLE)]))
     assert not kept.joined
+    told = EventLog.replayed([log.encoded(kept)]).history(0)
+    assert [len(each.witnesses) for each in told] == [3, 0], "each of them may relapse"
 
 
 def test_a_new_map_ends_no_outage():

@@ -14,7 +14,6 @@ from hopfleet.monitor.links import Links
 from hopfleet.monitor.locating import is_merely_mute
 from hopfleet.monitor.monitor import Chart
 from tests.monitor.scenes import FOR_GOOD_S, Scene, backbone, next_round
-from tests.support.known import known_issue
 
 
 def two_spares(fates=(Fate.ANSWERS, Fate.DARK)):
@@ -136,7 +135,6 @@ def test_a_member_of_an_exchange_that_the_map_lacks_hides_no_other(tmp_path):
     assert after(scene, watch, scene.fail("X m1")) == ["link_down X *"]
 
 
-@known_issue("A link of a bundle that fails as another returns")
 def test_a_link_that_returns_to_its_bundle_relieves_no_other(tmp_path):
     scene = Scene(backbone().widen("A B", 2), tmp_path / "first")
     after(scene, watch := scene.watch(), scene.fail("A B"), seconds=30)

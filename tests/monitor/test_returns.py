@@ -84,6 +84,23 @@ def test_a_shared_outage_outlasts_one_origins_return_after_a_round(tmp_path):
     assert outages(watch.run(150)) == [""]
 
 
+def test_an_origin_that_has_had_two_subjects_has_one_event_for_its_next_outage(tmp_path):
+    scene = Scene(Drawing().sites("core P e# last#", 2, 4, [Fate.ANSWERS]), tmp_path)
+    watch, fates = scene.watch(), scene.network.prefixes["fate"]
+    for fate in Fate.NO_ROUTE, Fate.ANSWERS:
+        fates[:4] = fate
+        watch.run(100)
+    own = [replace(each, last_normal=-1.0) for each in watch.events]  # so the map may show them
+    shared = [
+        replace(it, id=it.id + 2, subject="reach past x", witnesses=it.witnesses[-1:]) for it in own
+    ]
+    watch = scene.watch(events=(*own, *shared))
+    watch.run(200)
+    for fate, state in (Fate.NO_ROUTE, "unreachable"), (Fate.ANSWERS, ""):
+        fates[:4] = fate
+        assert outages(watch.run(100)) == [state]
+
+
 def test_a_reroute_that_an_earlier_release_saved_ends(tmp_path):
     """Its witnesses do not say who has answered since."""
     drawing = Drawing().sites("core P a# e# last#", 3, 4)

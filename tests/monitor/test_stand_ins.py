@@ -3,6 +3,7 @@
 import dataclasses
 
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
 from hopfleet.core.job import Prefix, Targets
@@ -34,7 +35,8 @@ def test_a_covering_prefix_ends_no_outage(tmp_path):
     (event,) = scene.watch().run(130)
     (job := without(scene.job, 1)).targets.length[0] = 32
     later = simulate(scene.network, job, tmp_path / "second").map_dir
-    assert not Watch(scene.network, job, later, events=(event,)).run(100)
+    assert not (watch := Watch(scene.network, job, later, events=(event,))).run(100)
+    assert watch.monitor.retired == {event.subject}
 
 
 def cutting_off(watch, vantages):
@@ -56,6 +58,7 @@ def test_a_vantage_that_never_lost_an_origin_ends_no_outage(tmp_path):
     vantages = *others, replace(last, address=last.address[:15] + b"\x99")
     watch = scene.watch(dataclasses.replace(scene.job, vantages=vantages), events=(event,))
     assert not cutting_off(watch, {2}).run(100)
+    assert not watch.monitor.retired, "the next round lets it be followed again"
 
 
 def test_a_fleet_that_has_shrunk_ends_no_outage_of_those_that_have_left(tmp_path):
@@ -95,3 +98,16 @@ def test_flows_that_never_crossed_a_link_show_no_relapse(tmp_path, monkeypatch):
     assert scene.told(watch.run(60)) == ["link_up A x"]
     watch._prober.revise(blocking(scene, [0, 1, 2, 6, 7, 8]).without_targets())
     assert not watch.run(130)
+
+
+@pytest.mark.parametrize("vantages", [{0, 1, 2}, {2}], ids=["for all", "for one"])
+def test_a_blocked_prefix_neither_returns_with_the_others_nor_holds_them_back(vantages, tmp_path):
+    scene = Scene(two_origins(), tmp_path, watched=((2, 0), (2, 1)))
+    (event,) = cutting_off(scene.watch(), vantages).run(130)
+    assert event.prefixes == 2
+    (back,) = scene.watch(blocking(scene, [0]), events=(event,)).run(70)
+    assert (back.state, back.prefix, back.paths) == (
+        "",
+        scene.network.prefix_text(1),
+        len(vantages),
+    )

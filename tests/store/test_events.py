@@ -164,6 +164,17 @@ async def test_a_new_leader_knows_the_pairs_that_are_lost(cluster):
     assert (await Leader(cluster, 2).ready()).monitoring(0).readings == [lost]
 
 
+async def test_an_outage_that_has_left_the_job_is_not_counted_until_it_is_back_in(cluster):
+    await (await cluster.start()).settle()
+    leader, event = await Leader(cluster, 1).ready(), change("gone")
+    await leader.report([event])
+    await leader.report([], [], [event.subject])
+    leader = await Leader(cluster, 2).ready()
+    assert not leader.monitoring(0).open
+    await leader.report([])
+    assert leader.monitoring(0).open == {event.kind: 1}
+
+
 async def test_a_webhook_gets_no_events_from_while_there_was_none(cluster, monkeypatch):
     monkeypatch.setattr(Leader, "_deliver", lambda _: asyncio.sleep(0))
     await (await cluster.start()).settle()

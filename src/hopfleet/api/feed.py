@@ -8,7 +8,7 @@ from contextlib import suppress
 
 from hopfleet.api.backend import Backend
 from hopfleet.core.errors import HopfleetError
-from hopfleet.core.events import Event
+from hopfleet.core.events import READING_S, Event, Monitoring, Reading
 from hopfleet.events.log import MAX_KEPT, Page, Query
 from hopfleet.events.reading import sequel
 
@@ -26,6 +26,7 @@ class Feed:
         self._asking: asyncio.Task[None] | None = None
         self._asked_at = self._answered_at = self._whole_at = -math.inf
         self._is_behind = False
+        self._astray: list[Reading] = []
         self._room = asyncio.Semaphore(MAX_WAITING)
 
     @property
@@ -63,6 +64,14 @@ class Feed:
         self._answered_at = time.monotonic()
         self._is_behind |= page.latest != self._last
         return page
+
+    async def monitoring(self) -> tuple[Monitoring | None, list[Reading]]:
+        """With the watched pairs' readings. While no leader answers, those that were astray stay
+        so. Good ones go, since they would mask what other replicas know."""
+        if seen := await self._backend.monitoring():
+            self._astray = [each for each in seen.readings if each.is_astray]
+            return seen, seen.readings
+        return None, [each for each in self._astray if time.time() < each.time + READING_S]
 
     @property
     def _last(self) -> int:

@@ -1,6 +1,6 @@
 """A status, a manifest and what monitoring has found, as Prometheus metrics."""
 
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
 from prometheus_client import generate_latest
@@ -18,6 +18,7 @@ class Metrics:
     status: FleetStatus | None
     manifest: Manifest | None
     monitoring: Monitoring | None = None
+    readings: Sequence[Reading] = ()
 
     def render(self) -> bytes:
         return generate_latest(self)
@@ -27,7 +28,8 @@ class Metrics:
             yield from _map(self.manifest)
         if self.monitoring:
             yield from _events(self.monitoring)
-            yield from _pairs(self.monitoring.readings)
+        if self.monitoring or self.readings:
+            yield from _pairs(self.readings)
         if self.status:
             yield from _fleet(self.status)
             if self.status.round:
@@ -77,7 +79,7 @@ def _events(seen: Monitoring) -> Iterator[Metric]:
     yield CounterMetricFamily("hopfleet_webhook_dropped_events", "From its queue.", seen.dropped)
 
 
-def _pairs(readings: list[Reading]) -> Iterator[Metric]:
+def _pairs(readings: Sequence[Reading]) -> Iterator[Metric]:
     def family(name: str, meaning: str, value_of: Callable[[Reading], float | None]) -> Metric:
         made = GaugeMetricFamily(f"hopfleet_pair_{name}", meaning, labels=["vantage", "prefix"])
         for reading in readings:

@@ -373,6 +373,7 @@ async def health(call: Call) -> web.Response:
 @route("/metrics", timeout_s=2 * LOOKUP_TIMEOUT_S, media=["text/plain"])
 async def prometheus(call: Call) -> web.Response:
     """Metrics in Prometheus's text format."""
-    facts = call.backend.status(), call.backend.latest(), call.backend.monitoring()
-    body = await asyncio.to_thread(metrics.Metrics(*await asyncio.gather(*facts)).render)
+    facts = call.backend.status(), call.backend.latest(), call.feed.monitoring()
+    status, manifest, seen = await asyncio.gather(*facts)
+    body = await asyncio.to_thread(metrics.Metrics(status, manifest, *seen).render)
     return web.Response(body=body, headers={"Content-Type": metrics.CONTENT_TYPE})

@@ -124,6 +124,7 @@ class Observed(msgspec.Struct):
     events: list[Event]  # MAX_PAGE at most
     readings: list[Reading]
     office: Office | None = None
+    retired: list[str] = []
 
 
 # Replicas. Only the leader takes a command.

@@ -5,17 +5,16 @@ import logging
 import math
 import time
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from typing import NoReturn
 
 from hopfleet.control.tenure import holders
 from hopfleet.coordinator import calls, reporting
 from hopfleet.coordinator.config import Config
-from hopfleet.coordinator.reporting import READING_S
 from hopfleet.coordinator.state import read_state
 from hopfleet.coordinator.view import View
 from hopfleet.core.errors import HopfleetError
-from hopfleet.core.events import Event, Monitoring, Reading
+from hopfleet.core.events import READING_S, Event, Monitoring, Reading
 from hopfleet.events.log import EventLog, LogEntry, Page, Query, encoded
 from hopfleet.events.render import headline
 from hopfleet.net import Peer, Server, Unavailable
@@ -64,11 +63,14 @@ class EventWriter:
             while not self._waiting.empty():
                 self._waiting.get_nowait()[1].cancel()
 
-    async def report(self, events: list[Event], readings: Sequence[Reading] = ()) -> None:
+    async def report(
+        self, events: list[Event], readings: Sequence[Reading] = (), retired: Collection[str] = ()
+    ) -> None:
         self._heard_at = now = time.monotonic()
         self._readings |= {each.pair: (now, each) for each in readings}
-        if events or self.saved.astray or any(each.is_astray for each in readings):
-            await self._save(LogEntry(events, readings=[*readings]))
+        is_astray = self.saved.astray or any(each.is_astray for each in readings)
+        if events or is_astray or {*retired} != self.saved.retired:
+            await self._save(LogEntry(events, readings=[*readings], retired={*retired}))
 
     async def history(self, since: float) -> list[Event]:
         """With all that was reported before."""
@@ -139,7 +141,7 @@ class EventWriter:
         if not self._chain.link or self._entries >= LINK_ENTRIES or self._has_gone_back(self.saved):
             await self._take_over()
         if record.delivered is None:
-            record = self.saved.entry_for(record.events, record.readings)
+            record = self.saved.entry_for(record.events, record.readings, record.retired)
         if record != LogEntry():
             await self._chain.append(encoded(record))
             self._entries += len(record.events) or 1
@@ -196,7 +198,7 @@ def mount_events(server: Server, view: View, writer: Callable[[], EventWriter | 
         async with turn:
             if report.office and not await _is_held(view, report.office):
                 raise Unavailable("this monitor is not in office")
-            await ready().report(report.events, report.readings)
+            await ready().report(report.events, report.readings, report.retired)
 
     async def tell(since: float, _: Peer) -> list[Event]:
         async with turn:

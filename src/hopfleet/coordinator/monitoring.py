@@ -67,7 +67,7 @@ async def _report(running: Monitor, sink: Sink, end: Future[None]) -> None:
         while True:
             is_last, (events, readings) = end.done, running.take()
             if events or running.is_watching:
-                await sink.report(events, readings)
+                await sink.report(events, readings, running.retired)
             if is_last:
                 return
             await asyncio.sleep(REPORT_S)

@@ -2,21 +2,20 @@
 
 import asyncio
 import time
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from contextlib import suppress
 
 from hopfleet.coordinator.calls import HISTORY, MAX_EVENTS_BYTES, OPEN, REPORT, Observed, Office
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.state import LEADER, Seat
 from hopfleet.coordinator.view import View
-from hopfleet.core.events import Event, Monitoring, Reading
+from hopfleet.core.events import READING_S, Event, Monitoring, Reading
 from hopfleet.events.log import MAX_PAGE, Page, Query
 from hopfleet.net import Method, Refused, Unavailable
 from hopfleet.net.wire import Reply, Request
 
 CALL_S = 3.0
 RETRY_S = 0.2
-READING_S = 300.0  # after which a pair's last trace says nothing about the present
 
 
 READ = Method("events.read", Query, Page, max_bytes=MAX_EVENTS_BYTES)
@@ -50,16 +49,19 @@ class FleetSink:
         except Refused:  # by a leader of an earlier release
             return await self._insist(OPEN, None)
 
-    async def report(self, events: Sequence[Event], readings: Sequence[Reading] = ()) -> None:
+    async def report(
+        self,
+        events: Sequence[Event],
+        readings: Sequence[Reading] = (),
+        retired: Collection[str] = (),
+    ) -> None:
         self._readings |= {each.pair: each for each in readings}
         if (leader := self._view.seats.get(LEADER)) != self._leader:
             since, self._leader = time.time() - READING_S, leader
             readings = [*(it for it in self._readings.values() if it.time > since), *readings]
         for start in range(0, len(events) or 1, MAX_PAGE):
-            some = list(events[start : start + MAX_PAGE])
-            await self._insist(
-                REPORT, Observed(some, [] if start else list(readings), self._office)
-            )
+            some = list(events[start : start + MAX_PAGE]), [] if start else list(readings)
+            await self._insist(REPORT, Observed(*some, self._office, [*retired]))
         self._reported_at = time.monotonic()
 
     async def _insist(self, method: Method[Request, Reply], request: Request) -> Reply:

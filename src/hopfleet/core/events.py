@@ -1,12 +1,14 @@
 """Changes of the network, as the monitor confirms them and the fleet keeps them."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from enum import StrEnum
 from typing import Protocol, TypeAlias
 
 import msgspec
 
 Hops: TypeAlias = tuple[str | None, ...]  # who answered at hop 1, 2, ...; None where nobody did
+
+READING_S = 300.0  # after which a pair's last trace says nothing about the present
 
 
 class Kind(StrEnum):
@@ -69,6 +71,7 @@ class Event(msgspec.Struct, frozen=True, kw_only=True):
     witnesses: tuple[Witness, ...] = ()
     rtt_before_ms: float | None = None
     rtt_after_ms: float | None = None
+    beside: tuple[str, ...] = ()  # of a link: those of the branches that shared its paths
     flapping: bool = False  # its further changes are held back until it has settled
     may_be_idle: bool = False  # a link that has lost its flows to a better route would look so too
 
@@ -119,8 +122,14 @@ class Sink(Protocol):
     async def history(self, since: float) -> list[Event]:
         """What a monitor starts from, as in `EventLog.history`."""
 
-    async def report(self, events: Sequence[Event], readings: Sequence[Reading] = ()) -> None:
-        """Return once a majority has the events, in this order. Repeats are harmless."""
+    async def report(
+        self,
+        events: Sequence[Event],
+        readings: Sequence[Reading] = (),
+        retired: Collection[str] = (),
+    ) -> None:
+        """Return once a majority has the events, in this order. Repeats are harmless. `retired`
+        is all of `Monitor.retired`."""
 
 
 class Monitoring(msgspec.Struct, kw_only=True):

@@ -23,6 +23,7 @@ class LogEntry(msgspec.Struct, omit_defaults=True):
     delivered: int | None = None
     joined: dict[str, list[Witness]] = {}
     readings: list[Reading] = []
+    retired: set[str] | None = None
 
 
 class Page(msgspec.Struct):
@@ -49,6 +50,8 @@ class EventLog(msgspec.Struct):
     lost_edition: int = 0  # the same for disk snapshots
     # By subject: those of the further origins that an open, shared event stands for.
     joined: dict[str, list[Witness]] = {}
+    released: dict[int, list[Witness]] = {}  # the same by the event's id, once it has ended
+    retired: set[str] = set()  # open subjects whose targets or vantages have all left the job
     astray: dict[str, Reading] = {}  # the last of each watched pair that is not as it should be
 
     @classmethod
@@ -74,10 +77,15 @@ class EventLog(msgspec.Struct):
                 news.append(replace(event, id=self.latest + len(news) + 1))
         return news
 
-    def entry_for(self, reported: Sequence[Event], readings: Iterable[Reading] = ()) -> LogEntry:
+    def entry_for(
+        self,
+        reported: Sequence[Event],
+        readings: Iterable[Reading] = (),
+        retired: set[str] | None = None,
+    ) -> LogEntry:
         """The news, the witnesses of those that join a shared event, and the readings that an
         alert may rest on."""
-        entry = LogEntry(self.news(reported))
+        entry = LogEntry(self.news(reported), retired=None if retired == self.retired else retired)
         entry.readings = [it for it in readings if it.is_astray or it.pair in self.astray]
         lasts = self.open | {each.subject: each for each in entry.events}
         for it in reported:
@@ -96,9 +104,9 @@ class EventLog(msgspec.Struct):
             if each.confirmed >= since - FOR_GOOD_S * (each.kind is Kind.LINK_UP)
         )
         kept = {each.id: each for each in (*self.open.values(), *self.events)}
-        for subject, witnesses in self.joined.items():
-            event = self.open[subject]
-            kept[event.id] = replace(event, witnesses=(*event.witnesses, *witnesses))
+        further = self.released | {self.open[it].id: some for it, some in self.joined.items()}
+        for id in further.keys() & kept:
+            kept[id] = replace(kept[id], witnesses=(*kept[id].witnesses, *further[id]))
         return [each for _, each in sorted(kept.items()) if each.subject in subjects]
 
     def standing(self, mapped_at: float) -> list[Event]:
@@ -107,6 +115,7 @@ class EventLog(msgspec.Struct):
             each
             for each in self.open.values()
             if each.confirmed >= mapped_at - FOR_GOOD_S * each.is_outage
+            if each.subject not in self.retired
         ]
 
     def apply(self, record: LogEntry) -> None:
@@ -114,8 +123,11 @@ class EventLog(msgspec.Struct):
             self.latest = event.id
             self.events.append(event)
             self.totals[event.kind] = self.totals.get(event.kind, 0) + 1
-            self.open.pop(event.subject, None)
-            self.joined.pop(event.subject, None)
+            last = self.open.pop(event.subject, None)
+            if last and last.subject in self.joined:
+                self.released[last.id] = self.joined.pop(last.subject)
+                while sum(map(len, self.released.values())) > 2 * MAX_JOINED:
+                    del self.released[next(iter(self.released))]
             if event.state:
                 self.open[event.subject] = event
         for subject, witnesses in record.joined.items():
@@ -127,6 +139,8 @@ class EventLog(msgspec.Struct):
             self.astray.pop(reading.pair, None)
             if reading.is_astray:
                 self.astray[reading.pair] = reading
+        if record.retired is not None:
+            self.retired = record.retired
         if record.delivered is not None:
             self.delivered = record.delivered
         self.dropped += max(self.backlog - MAX_KEPT, 0)

@@ -118,6 +118,8 @@ class Failure:
         """Whether that wire was on the way round, and its flows have gone back to this link."""
         if not self.is_mapped or loss.last_normal > self.returned_at:
             return False
+        if text(self._baseline.address(loss.far)) in self.event.beside:
+            return False  # it had flows of its own while this link was up
         if loss.working_siblings - {self._baseline.id(self._far)}:
             return False
         return any(_lies_beside(loss, it, hop) for it in loss.courses for hop in self.crossings(it))

@@ -144,6 +144,7 @@ class Failures:
         subject, times = f"link {text(near)} {text(far)}", Times(loss.last_normal, loss.first_seen)
         event = course.event(Kind.LINK_DOWN, subject, "down", times, self._prober.now, touched)
         event = replace(event, near=text(near), far=text(far), may_be_idle=loss.may_be_idle)
+        event = replace(event, beside=tuple(text(baseline.address(it)) for it in loss.beside))
         returned = (each for each in self._known.values() if not each.is_down)
         last = next((it for it in returned if own & it.wires or it.event.subject == subject), None)
         failure = Failure(wires, event, own, loss.settled_at)
@@ -159,7 +160,9 @@ class Failures:
         if last:
             is_flap = last.returned_at > self._prober.now - FLAP_S
             failure.flaps, failure.is_mapped = (last.flaps + 1) * is_flap, last.is_mapped
-            names = {name: getattr(last.event, name) for name in ("subject", "near", "far")}
+            # A map that was made as it changed may list its way round as a branch.
+            kept = ["subject", "near", "far", *["beside"] * last.is_mapped]
+            names = {name: getattr(last.event, name) for name in kept}
             failure.event = replace(event, flapping=is_flap, **names)
         self._emit(failure.event)
         self._watch(failure, flows)

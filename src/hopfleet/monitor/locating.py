@@ -16,6 +16,7 @@ from hopfleet.monitor.wires import Wires
 
 # The same change can reach flows this much apart: as routers update, and while routing converges.
 SPREAD_S, CONVERGENCE_S = 2.0, 35.0
+MOST_BESIDE = 32  # branches that a failure's event names
 AS_MANY = 0.75  # of the most paths that list any one wire; the map lacks some branches
 
 
@@ -58,6 +59,17 @@ class Loss:
         return [
             it.flow_hop.at(h) for it in self.courses for h, id in it.ids.items() if id == self.far
         ]
+
+    @property
+    def beside(self) -> list[int]:
+        """The addresses at which its paths have branches, the nearest first."""
+        distances = {
+            id: abs(hop - path[self.far])
+            for path in self.paths
+            for id, hop in path.items()
+            if id not in (self.far, NONE) and [*path.values()].count(hop) > 1
+        }
+        return sorted(distances, key=distances.__getitem__)[:MOST_BESIDE]
 
     @property
     def is_cut(self) -> bool:

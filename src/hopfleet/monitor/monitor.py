@@ -26,6 +26,7 @@ from hopfleet.monitor.reroutes import Reroutes
 from hopfleet.monitor.routes import Routes
 from hopfleet.monitor.samples import Samples
 from hopfleet.monitor.sentinels import TICK_S, Gate
+from hopfleet.monitor.stand_ins import has_left_the_job
 from hopfleet.monitor.wires import Wires
 from hopfleet.planner.probing import Prober
 
@@ -86,6 +87,12 @@ class Monitor:
         for event in history:
             stories[event.subject] = [*stories.pop(event.subject, ()), event]
         self._told_at = {subject: story[-1].confirmed for subject, story in stories.items()}
+        # Open outages that nothing is left to show. They go on if their targets come back.
+        self.retired = {
+            subject
+            for subject, (*_, last) in stories.items()
+            if last.kind is Kind.UNREACHABLE and has_left_the_job(chart.baseline, last)
+        }
         in_turn = sorted(stories.values(), key=lambda story: story[-1].is_shared)
         prober.tasks.spawn(self._run([partial(resume[it[-1].kind], it) for it in in_turn]))
 
@@ -142,6 +149,7 @@ class Monitor:
         been ahead."""
         baseline = self._gate.baseline
         last_normal = event.last_normal if event.last_normal > 0 else baseline.started
+        self.retired.discard(event.subject)
         self._events.append(
             replace(
                 event,

@@ -31,6 +31,7 @@ class _Outage:
     reach: Reach
     event: Event | None = None  # its last; origins that are cut off at one place share a subject
     is_in_review: bool = False
+    is_mapped: bool = False  # the map may show it, so its sentinels would miss a relapse
 
 
 class Outages:
@@ -58,14 +59,15 @@ class Outages:
             by_origin[baseline.origin.item(at.prefix)][at] = it
         for witnesses in by_origin.values():
             known = self._of(first := next(iter(witnesses)))
-            if event.is_shared and any(each.reach.lost for each in known):
+            if event.is_shared and event.state and any(each.reach.lost for each in known):
                 continue  # it has left for an event of its own
             outage = self._outage_of(first)
             outage.event, outage.reach.witnesses = event, witnesses
             (outage.reach.lost if event.state else outage.reach.whole).extend(witnesses)
             if event.state:
                 self._members[event.subject].append(outage)
-            self._begin(outage, is_mapped=story[0].last_normal <= baseline.finished)
+            outage.is_mapped = story[0].last_normal <= baseline.finished
+            self._begin(outage)
 
     def covers(self, flow_hop: FlowHop) -> bool:
         """Whether an open event stands for its pair. Its origin's flows are traced in turn then."""
@@ -98,7 +100,7 @@ class Outages:
         if outage.reach.was_whole(first) and not self.covers(first.flow_hop):
             await self._review(outage, self._baseline.own_flow(*first.flow_hop[:2]), first, times)
             if outage.reach.lost and outage not in self._of(first.flow_hop):
-                self._begin(outage, is_mapped=False)
+                self._begin(outage)
 
     def _of(self, flow_hop: FlowHop) -> list[_Outage]:
         return self._followed.get(self._baseline.origin.item(flow_hop.prefix), [])
@@ -107,16 +109,16 @@ class Outages:
         origin = self._baseline.origin.item(flow_hop.prefix)
         return _Outage(Reach(self._baseline, self._asker, self._samples, origin))
 
-    def _begin(self, outage: _Outage, is_mapped: bool) -> None:
+    def _begin(self, outage: _Outage) -> None:
         self._followed[outage.reach.origin].append(outage)
-        self._prober.tasks.spawn(self._follow(outage, is_mapped))
+        self._prober.tasks.spawn(self._follow(outage))
 
-    async def _follow(self, outage: _Outage, is_mapped: bool) -> None:
+    async def _follow(self, outage: _Outage) -> None:
         """Until it has ended, and the map's own sentinels would see it begin again."""
         steady_at = outage.event.confirmed if outage.event else 0.0
         self._counts[is_old := steady_at < self._baseline.started] += 1
         reach, looks = outage.reach, Looks(self._gate, self._asker, lambda: self._counts[is_old])
-        while reach.lost or is_mapped:
+        while reach.lost or (outage.is_mapped and not self._hands_over(outage)):
             await looks.wait()
             lost = [*self._askable(outage).values()]
             courses = await reach.placed(await looks.at(lost, reach.whole))
@@ -127,6 +129,15 @@ class Outages:
             steady_at = min((each.time for each in courses), default=steady_at)
         self._followed[reach.origin].remove(outage)
         self._counts[is_old] -= 1
+
+    def _hands_over(self, ended: _Outage) -> bool:
+        """To another of its origin, if there is one, or each would report the next outage."""
+        heir = next((it for it in self._followed[ended.reach.origin] if it is not ended), None)
+        if heir:
+            heir.is_mapped, reach = True, heir.reach
+            reach.witnesses = ended.reach.witnesses | reach.witnesses
+            reach.whole += [it for it in ended.reach.whole if not self.covers(it)]
+        return bool(heir)
 
     def _askable(self, outage: _Outage) -> dict[FlowHop, FlowHop]:
         """For each lost flow, itself. If all vantages have lost it, any other may stand in."""
@@ -171,9 +182,12 @@ class Outages:
         untried = [each for each in reach.lost if askable.get(each) not in tried]
         was_total = outage.event and outage.event.state == ALL
         is_over = (was_total or self._is_everyones(outage.event)) and not survey.lost
-        reach.adopt(survey, [] if is_over else untried)
+        # A blocked prefix must not hold the others' return back, nor pass for returned.
+        blocked = [] if survey.lost else [*filter(self._asker.is_blocked, untried)]
+        reach.adopt(survey, [it for it in untried if not (is_over or it in blocked)])
+        reach.whole += blocked
         if not reach.lost:
-            self._leave(outage, survey.whole[0], times)
+            self._leave(outage, survey.whole, times)
         elif survey.lost:
             self._tell(outage, survey, times)
 
@@ -184,24 +198,38 @@ class Outages:
         else:
             event = self._shared(event, survey) or event
             if last and last.state and last.subject != event.subject:
-                self._leave(outage, (survey.whole or survey.lost)[0], times)
+                self._leave(outage, survey.whole or survey.lost, times)
         outage.event, members = event, self._members[event.subject]
         self._emit(event)  # of a further member, the log keeps only the witnesses
         if outage not in members:
             members.append(outage)
 
-    def _leave(self, outage: _Outage, course: Course, times: Times) -> None:
+    def _leave(self, outage: _Outage, seen: list[Course], times: Times) -> None:
         """Its subject closes with the last member, or with the link that cut them off."""
         if not (event := outage.event) or outage not in self._members.get(event.subject, ()):
             return
         (members := self._members[event.subject]).remove(outage)
-        outage.event = course.sequel(event, Kind.REACHABLE, times, self._prober.now)
+        told = event if event.is_shared else self._as_far_as_seen(event, seen)
+        outage.event = seen[0].sequel(told, Kind.REACHABLE, times, self._prober.now)
         link = event.subject.removeprefix("reach past ")
         if not members or (event.far and not self._failures.is_down(link)):
             for other in self._members.pop(event.subject):
                 other.event, other.reach.whole = outage.event, other.reach.lost
                 other.reach.lost = []
             self._emit(outage.event)
+
+    def _as_far_as_seen(self, event: Event, seen: list[Course]) -> Event:
+        """Without those of its prefixes and vantages that could not be asked."""
+        shown, witnesses = [each.example() for each in seen], event.witnesses
+        prefixes = {it.prefix for it in witnesses if it.prefix} - {it.prefix for it in shown}
+        vantages = {it.vantage for it in witnesses} - {it.vantage for it in shown}
+        if prefixes:
+            count = max(event.prefixes - len(prefixes), 1)
+            event = replace(event, prefixes=count, prefix=shown[0].prefix if count == 1 else None)
+        if vantages and not self._is_everyones(event):
+            count = max(event.vantages - len(vantages), 1)
+            event = replace(event, vantages=count, vantage=shown[0].vantage if count == 1 else None)
+        return replace(event, paths=event.vantages * event.prefixes)
 
     def _event(self, reach: Reach, survey: Survey, times: Times) -> Event:
         baseline, first, touched = self._baseline, survey.lost[0], survey.touched
