@@ -21,8 +21,17 @@ Behind branches of unequal length, half of the drawn rounds still had paths that
 
 Where two last hops lead to such a router, a walk by the one that its tree does not aim at went on into it, and 4 of 8 drawn rounds listed it. The test had passed by luck until the flows were redrawn. The builder now ends such a step at the last hop.
 
+That still left the router on some paths, and sometimes a link into it unfound. Four causes showed, on 12 seeds and with one target a site:
+
+- A look by a shorter branch than the census's overshot, and met nothing. One prefix of each tree now asks whether its flow came by the last hop, and draws another if not.
+- The look took a router that a lead or a walk had linked for one that paths have. Only those that a tree leads on from are.
+- Further ways in got one flow from each other vantage, so two in a fleet of three. They now get 12 or more, by the stopping rule, once for each tree.
+- The builder cut steps by a rule of their own, and not where a vantage had joined its tree only at the target's router. Replies, steps and joins now go by one set of addresses. It needs a flow that went on from the tree's end, where any reply to a look used to do.
+
+Sharing what a look met among a class's trees did not help: two last hops of one site are often in different classes.
+
 ## Test
 `tests/planner/test_past_targets.py`.
 
 ## Cost
-About 300 probes in a round of 3,000 prefixes, or 0.1%, and one for each pair of the sample.
+About 300 probes in a round of 3,000 prefixes, or 0.1%, and one for each pair of the sample. Each tree with a target that answers draws one or two more replies from its last hop.

@@ -13,7 +13,6 @@ from hopfleet.lab.simulator import simulate
 from hopfleet.maps.arrays import packed
 from hopfleet.maps.explain import detailed_route
 from hopfleet.maps.reader import Map
-from tests.support.known import known_issue
 
 SITES, TARGETS = 3, 4
 
@@ -49,9 +48,9 @@ def hold_targets(monkeypatch, network, holders):
     ],
 )
 def test_the_router_gets_its_links_and_the_estimate_holds(
-    tmp_path, monkeypatch, chain, fate, protocol, seed=0, may_be_a_hop=False
+    tmp_path, monkeypatch, chain, fate, protocol, seed=0, targets=TARGETS
 ):
-    drawing = Drawing().sites(chain, SITES, TARGETS, [fate])
+    drawing = Drawing().sites(chain, SITES, targets, [fate])
     for site in range(SITES * ("fork" in chain)):
         drawing.link(f"fork{site} long{site} a{site}")
     network = drawing.network()
@@ -70,23 +69,29 @@ def test_the_router_gets_its_links_and_the_estimate_holds(
         assert {(a, b) for n in range(1, len(hops)) for a in hops[n - 1] for b in hops[n]} <= named
     assert map_.manifest.estimate.path_accuracy.value == 1
     assert not len(run.counters.overruns)
-    for target in range(SITES * TARGETS):
+    for target in range(SITES * targets):
         route = detailed_route(map_, "v001", network.prefix_text(target))
         assert route.ending == "reached"
         assert all(hop.addresses for hop in route.hops)
         shown = {parse(each) for hop in route.hops for each in hop.addresses}
         listed = set(map(network.router_of, shown - {network.target(target)}))
-        assert may_be_a_hop or not listed & set(drawing.routers("own#"))
+        assert not listed & set(drawing.routers("own#"))
+        last = {network.router_of(parse(each)) for each in route.hops[-1].addresses} - {None}
+        assert {drawing.names[each][0] for each in last} & {"a", "b"}
     ends = pq.read_table(tmp_path / "destinations.parquet")["last_hop"].to_pylist()
     assert {drawing.names[network.router_of(parse(end))][0] for end in ends} <= {"a", "b"}
 
 
 @pytest.mark.parametrize(
-    "may_be_a_hop",
-    [True, pytest.param(False, marks=known_issue("a router as target, behind uneven branches"))],
+    ("chain", "targets", "seeds"),
+    [
+        ("core fork# a# own#", TARGETS, range(12)),
+        ("core fork# a# own#", 1, [0, 6]),
+        ("core a#|b# own#", TARGETS, [5, 8]),
+    ],
 )
-def test_so_it_does_behind_uneven_branches(tmp_path, may_be_a_hop):
-    for seed in range(12):
+def test_so_it_does_behind_branches(tmp_path, chain, targets, seeds):
+    for seed in seeds:
         with pytest.MonkeyPatch.context() as patch:
-            case = tmp_path / str(seed), patch, "core fork# a# own#", Fate.DARK, "udp", seed
-            test_the_router_gets_its_links_and_the_estimate_holds(*case, may_be_a_hop)
+            case = tmp_path / str(seed), patch, chain, Fate.DARK, "udp", seed, targets
+            test_the_router_gets_its_links_and_the_estimate_holds(*case)

@@ -37,7 +37,7 @@ class OwnResults:
             ix.pair_key(*np.array(job.watched, np.int64).reshape(-1, 2).T[::-1])
         )
         self._refusals: list[ix.Refusals] = []
-        self._past: list[pa.Table] = []
+        self._past: list[Array] = []
         self._traced = [SCHEMAS["hops"].empty_table()]
 
     def hear(self, hops: pa.Table) -> None:
@@ -46,7 +46,7 @@ class OwnResults:
         refused = hops.select(_REFUSAL).filter(pc.is_in(hops["outcome"], refusals))
         self._refusals.append(self._kinds(self._current(refused)))
         is_past = pc.equal(hops["purpose"], Purpose.LINK.value)
-        self._past.append(hops.select(["prefix", "responder"]).filter(is_past))
+        self._past.append(self._steps(hops.filter(is_past)))
         if len(self.watched):
             prefixes = pa.array(distinct(ix.high(self.watched)), pa.uint32())
             toward = self._current(hops.filter(pc.is_in(hops["prefix"], prefixes)))
@@ -60,9 +60,8 @@ class OwnResults:
         )
 
     def past_targets(self) -> Array:
-        """The keys (prefix, address) that were met in a look past its target."""
-        rows = pa.concat_tables(self._past).drop_null()
-        return ix.pair_key(to_numpy(rows["prefix"]), self._book.ids(rows["responder"]))
+        """Three rows: the prefix, and two addresses that a look past its target met in turn."""
+        return np.hstack(self._past)
 
     def traces(self) -> dict[int, list[Result]]:
         """By (prefix, vantage), in the order of sending."""
@@ -70,6 +69,17 @@ class OwnResults:
         for key, result in zip(_pairs(rows).tolist(), results_in(rows), strict=True):
             traces[key].append(result)
         return traces
+
+    def _steps(self, hops: pa.Table) -> Array:
+        hops = hops.filter(hops["responder"].is_valid()).combine_chunks()
+        flow = hashed(to_numpy(hops["vantage"]), flow_hashes(hops))
+        order = np.lexsort((to_numpy(hops["hop_limit"]), flow))
+        is_one_flow = flow[order[:-1]] == flow[order[1:]]
+        near, far = order[:-1][is_one_flow], order[1:][is_one_flow]
+        address = self._book.ids(hops["responder"])
+        steps = np.stack([to_numpy(hops["prefix"])[near], address[near], address[far]])
+        is_step = (steps[0] != NO_PREFIX) & (steps[1:] != NONE).all(axis=0) & (steps[1] != steps[2])
+        return steps[:, is_step]
 
     def _kinds(self, rows: pa.Table) -> ix.Refusals:
         key, outcome, code = _pairs(rows), to_numpy(rows["outcome"]), to_numpy(rows["code"])

@@ -9,50 +9,75 @@ from hopfleet.maps import index as ix
 from hopfleet.maps.arcs import rows_at, rows_under
 from hopfleet.maps.arrays import NONE, Array, distinct, find
 from hopfleet.maps.building.branching.steps import last_hops
-from hopfleet.maps.building.spines import with_onward
+from hopfleet.maps.building.spines import with_further, with_onward
 from hopfleet.maps.inference.walk import chunks, walk
 
 
-def withdraw_replies_past_targets(index: ix.Index, met: Array) -> ix.Index:
+def withdraw_replies_past_targets(index: ix.Index, looks: Array) -> ix.Index:
     """A target that answers may be a router, and the prefix's other addresses then lead on past
     the end of its path. Their replies from there are no sign that the path is cut short.
-    `met` has the keys (prefix, address) that the planner found where a target had answered."""
-    prefixes, replies, router = index.prefixes, index.replies, index.addresses.router
+    `looks` is from `OwnResults.past_targets`."""
+    prefixes, replies, refusals = index.prefixes, index.replies, index.refusals
     tree = np.where(prefixes.ending == Ending.REACHED, prefixes.tree, NONE)
-    met = ix.pair_key(tree[ix.high(met)], ix.low(met))
-    index = _without_steps_into(index, met)
-    links = index.links.take(index.links.were_travelled())
-    onward = distinct(ix.pair_key(router[links.near], links.far))
-    ends = last_hops(index)
-    ends = ends[np.isin(ix.high(ends), ix.high(met))]
-    held = ix.high(np.intersect1d(_past_ends(index, onward, ends), met))
-    ends = ends[np.isin(ix.high(ends), held)]
-    past = _past_ends(index, onward, np.append(ends, _beside(index, tree, ends)))
-    if not len(dropped := _replies_of(replies, tree, past)):
+    if not len(past := _past_targets(index, tree, *looks[:, tree[looks[0]] != NONE])):
         return index
-    refusals = index.refusals
     is_past = find(past, ix.pair_key(tree[ix.high(refusals.key)], refusals.address)) != NONE
     kept = refusals.is_listed | ~is_past
     return replace(
-        index,
-        replies=replies.drop(dropped),
+        _without_steps_into(index, past),
+        replies=replies.drop(_replies_of(replies, tree, past)),
         refusals=ix.Refusals(*(column[kept] for column in vars(refusals).values())),
     )
 
 
-def _without_steps_into(index: ix.Index, met: Array) -> ix.Index:
+def _past_targets(index: ix.Index, tree: Array, prefix: Array, near: Array, far: Array) -> Array:
+    """The keys (tree, address) beyond the ends of those trees in which a flow went on from one."""
+    router, links = index.addresses.router, index.links.take(index.links.were_travelled())
+    onward, ends = distinct(ix.pair_key(router[links.near], links.far)), last_hops(index)
+    near, far = (ix.pair_key(tree[prefix], each) for each in (near, far))
+    met = far[np.isin(_routers(index, near), _routers(index, ends))]
+    ends = ends[np.isin(ix.high(ends), ix.high(met))]
+    met = np.intersect1d(_past_ends(index, onward, ends), met)
+    ends = ends[np.isin(ix.high(ends), ix.high(met))]
+    past = _past_ends(index, onward, np.append(ends, _beside(index, tree, ends)))
+    # Flows that come by another last hop end at another address of the target's router.
+    is_final = ~np.isin(far, near) & ~np.isin(router[ix.low(far)], ix.high(onward))
+    is_final &= np.isin(prefix, prefix[np.isin(far, met)])
+    past = np.union1d(past, np.setdiff1d(far[is_final], _last_hops(index.prefixes)))
+    # Behind branches of two lengths, the last hop itself follows a router `_beside` it.
+    return np.setdiff1d(past, np.setdiff1d(near[np.isin(far, met)], met))
+
+
+def _last_hops(prefixes: ix.Prefixes) -> Array:
+    """The keys (tree, address) of those that the census found."""
+    ended = (prefixes.tree != NONE) & (prefixes.last_hop != NONE)
+    return np.compress(ended, ix.pair_key(prefixes.tree, prefixes.last_hop))
+
+
+def _routers(index: ix.Index, keys: Array) -> Array:
+    return ix.pair_key(ix.high(keys), index.addresses.router[ix.low(keys)])
+
+
+def _without_steps_into(index: ix.Index, past: Array) -> ix.Index:
     """A walk that comes by another last hop than its tree's goes on, into the target's router."""
-    steps, last_hop, router = index.onward, index.prefixes.last_hop, index.addresses.router
-    last_hop, twins = last_hop[last_hop != NONE], index.siblings
-    is_last = np.isin(router, router[np.append(last_hop, twins.b[np.isin(twins.a, last_hop)])])
-    beyond = np.intersect1d(steps.key, met)
-    leads_on = np.isin(ix.low(beyond), ix.low(steps.key[steps.far != NONE]))
-    beyond = beyond[~is_last[ix.low(beyond)] & ~leads_on]
-    into = ix.pair_key(ix.high(steps.key), steps.far)
-    is_cut = np.isin(into, beyond) & is_last[ix.low(steps.key)]
-    kept = ~np.isin(steps.key, np.setdiff1d(into[is_cut], into[~is_cut]))
+    steps = index.onward
+    is_cut = (steps.far != NONE) & np.isin(ix.pair_key(ix.high(steps.key), steps.far), past)
     far, gap = np.where(is_cut, NONE, steps.far), np.where(is_cut, 0, steps.gap)
-    return with_onward(index, steps.key[kept], far[kept], gap[kept])
+    kept = ~np.isin(steps.key, past)
+    joins, ways = index.crossings, index.approaches
+    ends = [past[:0]]
+    rows = np.flatnonzero(np.isin(joins.address, ix.low(past)))
+    while len(rows):  # a vantage may have joined its tree only there
+        is_past = np.isin(ix.pair_key(ix.high(joins.key[rows]), joins.address[rows]), past)
+        rows = rows[is_past & (joins.approach[rows] != NONE)]
+        rows = rows[ways.near[joins.approach[rows]] != NONE]
+        way = joins.approach[rows]
+        joins.address[rows], joins.approach[rows] = ways.near[way], ways.previous[way]
+        joins.hop[rows] -= 1 + ways.gap[way]
+        ends.append(ix.pair_key(ix.high(joins.key[rows]), ways.near[way]))
+    new = np.setdiff1d(np.concatenate(ends), np.append(steps.key, past))
+    index = with_onward(index, steps.key[kept], far[kept], gap[kept])
+    return with_further(index, new, np.full(len(new), NONE), np.zeros(len(new), int))
 
 
 def _replies_of(replies: ix.Replies, tree: Array, keys: Array) -> Array:
@@ -76,11 +101,8 @@ def _past_ends(index: ix.Index, onward: Array, ends: Array) -> Array:
     `onward` has the links' keys (router, far end)."""
     router, steps, prefixes = index.addresses.router, index.onward, index.prefixes
     # Not every end of a tree: a walk that came by a shorter branch may have gone past its target.
-    ended = (prefixes.tree != NONE) & (prefixes.last_hop != NONE)
-    passed = np.append(
-        steps.key[steps.far != NONE], ix.pair_key(prefixes.tree, prefixes.last_hop)[ended]
-    )
-    planned = distinct(ix.pair_key(ix.high(passed), router[ix.low(passed)]))
+    passed = np.append(steps.key[steps.far != NONE], _last_hops(prefixes))
+    planned = distinct(_routers(index, passed))
     is_on_paths = np.zeros(len(router), bool)
     is_on_paths[ix.low(planned)] = is_on_paths[router[ix.low(index.approaches.key)]] = True
     past = ends[:0]

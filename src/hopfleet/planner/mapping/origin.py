@@ -138,7 +138,9 @@ class Origin:
         own silences would have to wait them out afterwards."""
         if ends := {prefix: self._unexplored.pop(prefix) for prefix in prefixes}:
             note_ends(self._tracer, ends, rank := self._destination.rank)
-            self._tracer.pairings.start(look_past_targets(self._tracer, ends, rank))
+            trees = [tree for route in self.routes for tree in route.trees]
+            found = {k: (self._joined.get(k, (k,))[0], end) for k, end in ends.items()}
+            self._tracer.pairings.start(look_past_targets(self._tracer, found, trees, rank))
             self._crew.leads.follow(ends)
 
     async def _count(self) -> None:
