@@ -8,6 +8,7 @@ import pytest
 from hopfleet.core.job import Settings
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Filter
+from hopfleet.maps.paths import routes
 from hopfleet.maps.questions import watched
 from hopfleet.maps.reader import Map
 from hopfleet.planner.membership import places
@@ -88,6 +89,18 @@ def test_last_hops_without_an_identity_each_get_their_own_way(tmp_path, address)
     assert [result.path(1, prefix).split()[-2] for prefix in range(12)] == [
         f"agg{prefix // 4}" for prefix in range(12)
     ]
+
+
+@pytest.mark.parametrize("one_origin", [True, False])
+def test_and_so_do_those_behind_one_router(tmp_path, one_origin):
+    drawing = Drawing().sites("core out edge#", 4, targets=2)
+    for site in range(4):
+        drawing.set(f"edge{site}", answers_from=f"fd00::{site + 1}")
+    result = play(drawing, tmp_path, one_origin=one_origin)
+    for prefix in range(8):
+        for route in routes(Map(tmp_path), range(3), [prefix] * 3):
+            assert list(route.hops[-1].addresses) == [f"fd00::{prefix // 2 + 1}"]
+    assert result.score.paths.accuracy.share == 1
 
 
 def test_a_filter_before_one_vantage_makes_no_two_last_hops_one(tmp_path):

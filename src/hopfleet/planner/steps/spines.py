@@ -142,7 +142,9 @@ class Spines:
             if shown is None:
                 gap += 1
                 continue
-            name = stand_in(near.address + far.address + bytes([number]))
+            # Many ways lead from one router to the end. Only what answers there tells them apart.
+            way = near.address, far.address, *filter(None, arc.between), bytes([number])
+            name = stand_in(b"".join(way))
             self._note("stand_ins", name, None if shown == THE_TARGET else shown)
             hops.append((name, gap))
             gap = 0
