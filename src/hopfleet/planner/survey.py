@@ -26,6 +26,7 @@ from hopfleet.planner.mapping.repairs import Repairs
 from hopfleet.planner.probing import Prober, Progress, Row
 from hopfleet.planner.repeats import originals
 from hopfleet.planner.steps.lacking_proofs import LackingProofs
+from hopfleet.planner.steps.refused_neighbours import RefusedNeighbours
 from hopfleet.planner.steps.sample import Sample, sample_of
 from hopfleet.planner.tracing.tracer import Tracer
 
@@ -92,6 +93,9 @@ class Survey:
         self._lacking, self._strays = LackingProofs(tracer, hops), Strays(tracer, len(job.targets))
         self._strays.read(saved["hops"])
         self._strays.read_ends(saved["ends"])
+        self._neighbours = RefusedNeighbours(tracer, len(job.targets))
+        self._neighbours.read_ends(saved["ends"])
+        self._neighbours.read(saved["hops"])
         self._unread, self._read_at = [_NO_HOPS], prober.now
         self._is_mapped = self._is_repairing = False
         self._concluded = -1  # repairs whose results have been checked in their turn
@@ -172,6 +176,7 @@ class Survey:
             await tracer.tasks.gather([self._recheck(), self._prove(), self._appeal()])
             await self._read_now()
             await self._strays.ask_again()  # which those may have drawn
+            await self._neighbours.work.finish()
             while self._is_repairing:
                 await self._prober.sleep(constants.REPRICE_S)
                 await self._read_now()
@@ -203,10 +208,12 @@ class Survey:
             self.follow("aliases", [tuple(row.values()) for row in aliases.to_pylist()])
         if ends := batch.get("ends"):
             self._strays.read_ends(ends)
+            self._neighbours.read_ends(ends)
         if "hops" in batch:
             self._unread.append(batch["hops"])
         if (until := self._prober.now - READ_S) >= self._read_at:
             self._strays.read(hops := pa.concat_tables(self._unread).combine_chunks())
+            self._neighbours.read(hops)
             hops = originals(hops)
             self._unread, self._read_at = [_NO_HOPS], self._prober.now
             self._rechecks.read(hops, until)
