@@ -14,9 +14,12 @@ A link that was proved stays, even once its results are outdated, since it may o
 
 Such a link is doubtful if it closes a loop of two or three addresses, and no current flow has met it.
 
+A round at 150 times `churn` (160 prefixes, seed 83003, with faults) still kept one, since the loop had passed before its other direction was proved.
+So it is doubtful too if its ends share a subnet, and the near one has another successor, which an egress address would not.
+
 ## Test
 
-`test_the_map_keeps_nothing_of_an_outage`, in `tests/planner/test_passing_ends.py`.
+`test_the_map_keeps_nothing_of_an_outage`, in `tests/planner/test_passing_ends.py`, and `test_unless_it_leads_back_over_the_link_that_it_came_by` in `tests/maps/test_links.py`.
 
 ## Cost
 

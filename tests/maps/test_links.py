@@ -257,6 +257,17 @@ def test_a_proof_stands_though_its_prefix_is_traced_again(tmp_path, outdated):
     assert verdicts(sketch, tmp_path) == {(1, 2, 0): None}
 
 
+@pytest.mark.parametrize(("leads_on", "why"), [(True, "unconfirmed"), (False, None)])
+def test_unless_it_leads_back_over_the_link_that_it_came_by(tmp_path, leads_on, why):
+    """The loop's other direction was never proved. Alone, they may be an egress and its peer."""
+    near, far, onward = "2001:db8:b::6249", "2001:db8:b::624a", "2001:db8:c::1"
+    sketch = traces(Sketch(), *[[near, far]] * 10, time=1.7e9)
+    sketch.link([near, far])
+    sketch.add("outdated", 0, next(sketch.ids))
+    traces(sketch, *[[near, onward]] * 10 * leads_on, time=1.7e9)
+    assert verdicts(sketch, tmp_path)[near, far, 0] == why
+
+
 def test_and_though_its_flow_later_takes_a_detour_for_a_while(tmp_path):
     sketch = traces(Sketch(), *[[1, 2]] * 10, [None, 1], [None, 2], time=1.7e9)
     sketch.link([1, 2])

@@ -9,9 +9,10 @@ from collections.abc import Callable
 import numpy as np
 import pyarrow as pa
 
+from hopfleet.core.addresses import share_a_link
 from hopfleet.core.findings import Findings
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, distinct, find, spans, to_numpy
+from hopfleet.maps.arrays import NONE, Array, distinct, find, packed, spans, to_numpy
 from hopfleet.maps.building.compact import AddressBook, identities
 from hopfleet.maps.sightings import Habits, Sightings, link_key, link_of, merge
 from hopfleet.topology import rules
@@ -72,7 +73,13 @@ def judge(
     is_gone = proven & (seen.vantages == 0) & ~np.isin(seen.key, _keys(in_loops, book))
     if not len(found["outdated"]) + len(found["retraced"]):  # else some flows leave no passage
         is_gone &= np.isin(seen.key, _keys(found["passages"], book))
-    proven &= ~test(links.leads_back, is_gone)
+
+    def returns(near: int, far: int) -> bool:
+        """Over the link that it came by. An egress address has its other end as sole successor."""
+        ends = packed(book.address[[near, far]])
+        return len(links.fars.get(near, ())) > 1 and share_a_link(*ends)
+
+    proven &= ~(test(links.leads_back, is_gone) | test(returns, is_gone))
 
     # Where a router is known to answer in a gap, it may be the one that went unheard.
     least_gap = np.full(len(book), gap.max(initial=0))
