@@ -18,6 +18,12 @@ Two cases stay undecided, and have `may_be_idle`:
 - No route crosses the last link before the ways rejoin. Its far address answers by the new way whether the link works or not, in the emulator and on routers that keep the address of a link without carrier. Giving `rerouted` there would hide real failures.
 - If no alias probe tells the routers of a diamond apart, they are one node, and a failed link of a bundle gives the same packets.
 
+### Why no further probe settles them
+- **The emptied link.** With `A B` up, the drawn network was probed twice: with `X B` working, and with it failed. Three vantages sent every method, four flows and hop limits 1 to 13 to every target and to every router address, both ends of `X B` among them.
+  All 51,480 answers were the same in outcome, sender, code and hop limits. And the failed case is the network of `test_a_shorter_standby_is_no_good_news`, which must give `link_down`. So one of the two tests fails whatever the monitor sends.
+- **The diamond.** Its twin is one router with two links from `A`, of which the first has failed. In both, flows meet only the second address and then `B`, and the first address still answers at its old hop. The twins differ only in whether two addresses are one router,
+  so any probe that settles it is an alias probe, and the round has sent those. One difference was seen: the two Echo Replies arrived with hop limits 249 and 250. That is no evidence, since one router's replies can return by ways of two lengths, and it would misname such a bundle's failure.
+
 ## Test
 The tests of `may_be_idle`, and "out of a diamond of listed routers into a loopback", in `tests/monitor/test_changes.py`. The two undecided cases are expected failures there.
 

@@ -4,6 +4,7 @@ import pytest
 
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Quirk
+from hopfleet.monitor.baseline import Baseline
 from tests.monitor.scenes import Scene, next_round
 
 
@@ -11,6 +12,13 @@ def test_routers_that_answer_late_at_random_are_no_event(tmp_path):
     drawing = Drawing().sites("core e# last#", 4, 2).set("last#", quirks=Quirk.SLOW)
     pairs = tuple((vantage, prefix) for vantage in range(3) for prefix in range(8))
     assert not Scene(drawing, tmp_path, watched=pairs).watch().run(600)
+
+
+def test_one_late_reply_of_a_round_is_no_fall(tmp_path, monkeypatch):
+    """An earlier release's map has timed each pair once."""
+    monkeypatch.setattr(Baseline, "times_ms", lambda *_: [200.0])
+    drawing = Drawing().sites("core e# last#", 2, 2, [Fate.DARK])
+    assert not Scene(drawing, tmp_path, watched=((0, 0),)).watch().run(130)
 
 
 def test_a_pair_is_timed_at_its_target_and_through_a_new_map(tmp_path):

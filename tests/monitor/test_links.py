@@ -65,6 +65,13 @@ def test_a_link_that_returns_in_a_round_gives_no_event_after_it(into_round_s, tm
     expect(scene, watch, "up", "A B", 200)
 
 
+def test_a_link_that_returns_too_late_for_its_round_gives_no_event_after_it(tmp_path):
+    scene, later = (Scene(with_spare(), tmp_path / str(it), down=it) for it in (None, "A B"))
+    watch = scene.watch()
+    events = [expect(scene, watch, kind, "A B", 30) for kind in ("down", "up")]
+    assert not later.watch(events=tuple(events)).run(130)
+
+
 def test_each_link_of_a_bundle_returns_by_itself(tmp_path):
     watch = (scene := Scene(backbone().widen("A B", 12), tmp_path)).watch()
     links = [scene.link("A B") + n for n in range(5)]

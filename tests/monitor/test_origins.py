@@ -2,10 +2,11 @@
 
 import pytest
 
-from hopfleet.lab.emulator import Change, Kind, Transient
+from hopfleet.lab.emulator import Change, Kind, Routers, Transient
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
+from hopfleet.monitor import routes
 from tests.monitor.scenes import FOR_GOOD_S, Scene, next_round
 
 
@@ -108,6 +109,15 @@ def test_a_reroute_hides_no_other_further_along(tmp_path):
     assert scene.told(watch.events) == ["rerouted P Q", "rerouted f1 T"]
 
 
+def test_a_move_that_a_round_leaves_no_time_to_confirm_is_reported(tmp_path, monkeypatch):
+    watch = (scene := Scene(with_providers(), tmp_path / "first")).watch()
+    watch.change(scene.fail("P a1"))
+    monkeypatch.setattr(routes, "CONVERGENCE_S", FOR_GOOD_S)
+    assert not next_round(watch, tmp_path)
+    monkeypatch.undo()
+    assert scene.told(watch.run(150)) == ["rerouted P Q"]
+
+
 def test_a_move_just_before_a_round_is_reported_and_its_end_closes_it(tmp_path):
     watch = (scene := Scene(with_providers(), tmp_path / "first")).watch()
     watch.change(scene.fail("P a1"))
@@ -124,6 +134,18 @@ def test_a_new_map_does_not_reach_for_a_vantage_that_is_cut_off(tmp_path):
     watch.readings.clear()
     watch.run(200)
     assert {each.reached for each in watch.readings} == {False}
+
+
+def test_a_pair_that_goes_on_where_its_round_stopped_has_not_left_its_path(tmp_path, monkeypatch):
+    def cut(self, vantage, method, target, label, ports, hop, sent_s, draft=Routers.draft):
+        is_cut = vantage == 0 and hop > 2
+        return None if is_cut else draft(self, vantage, method, target, label, ports, hop, sent_s)
+
+    monkeypatch.setattr(Routers, "draft", cut)
+    scene = Scene(origins(Fate.ANSWERS, 2), tmp_path, watched=((0, 0),))
+    monkeypatch.undo()
+    assert not (watch := scene.watch()).run(130)
+    assert {(it.reached, it.as_mapped, len(it.hops)) for it in watch.readings} == {(True, True, 7)}
 
 
 def test_refusals_that_are_rate_limited_are_an_outage(tmp_path):

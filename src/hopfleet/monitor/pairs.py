@@ -148,7 +148,8 @@ class Pairs:
     def _read(self, pair: Pair, course: Course, rtt_ms: float | None, as_mapped: bool) -> None:
         is_cut = pair.is_cut and course.top <= pair.mapped.top and not course.arrives
         reached = not (is_cut or self._is_lost(course))
-        hops = pair.mapped.hops if as_mapped else course.hops
+        is_longer = course.top > pair.mapped.top and self._was_lost(pair)
+        hops = pair.mapped.hops if as_mapped and not is_longer else course.hops
         now = self._prober.now
         self.readings[pair] = Reading(*pair.names, now, reached, as_mapped, written(hops), rtt_ms)
         if reached and hops and rtt_ms:
@@ -180,8 +181,7 @@ class Pairs:
         is_changed = any(
             not baseline.wavers[baseline.id(course.before[h])] for h in course.differing
         )
-        is_back = self._was_lost(pair) and course.top > pair.mapped.top
-        is_moved = bool(course.strange) and (is_changed or is_back)
+        is_moved = is_changed and bool(course.strange)
         self._read(pair, course, course.rtt_ms, as_mapped=not (is_moved or course.falls_short))
         if is_moved or course.is_lost:
             self._suspect(flow_hop)
