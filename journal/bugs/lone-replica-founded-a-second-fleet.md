@@ -5,5 +5,7 @@
 **Fix.** It stops with status 2 once a majority of a list that includes it calls. One caller is not enough, or a stray machine could stop a true fleet of one.
 
 **Left.** Until then it runs. Its disk, its file and all that it hears are those of a new fleet of one, which must start.
+Agents and credentials add no evidence: they are the same when an operator gives up a fleet of three, and starts a fleet of one on its first machine.
+Only a command that founds a fleet could tell the two apart, and then no deployment that follows the manual of 0.4.0 would start.
 
 **Tests.** The last two in `tests/coordinator/test_roster.py`. **Cost:** none.

@@ -4,9 +4,13 @@
 
 **Fix.** The first leader of a restored [generation](../generations-and-homes.md) moves the ids on to 100 times the Unix time. A fixed step would repeat itself when one backup is restored twice.
 `restore` also carries over the highest map number of the data that it replaces, so that no agent is needed for it.
+On empty disks, no round starts until running agents have had 7 s to tell theirs.
 
 **Left.** A round that is unfinished in the backup keeps its number, since its confirmed results are filed under that. On empty disks, only agents know the later numbers.
 Snapshots of all disks cannot be told from a restart, unless an agent knows a later edition of the inputs.
+
+Renumbering the backup's round is ruled out by the first promise: receipts name their round, and a saved result is in that round's map. Three fault tests fetch the restored round by its number after the lost fleet had published it,
+such as `test_a_round_in_the_backup_keeps_its_saved_results_and_the_next_skips_the_lost_maps`. One of the two promises must yield there, and the map's `id` tells the two maps apart.
 
 A fleet that stood still after its backup, and one that published on, leave the same bytes. So a cure must skip in both, by the clock. That was weighed and not built: a round can end within seconds,
 so a week-old backup would skip 100,000 numbers. An agent's word is capped at 10,000, and a clock that is wrong by decades would use up all numbers.

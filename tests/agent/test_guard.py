@@ -33,7 +33,7 @@ def seals_of(fleet):
         return Seals(Path(folder), "blocklists")
 
 
-def live(path, edition, names, replaces=(), beside=None, fleet="ours"):
+def live(path, edition, names, replaces=(), beside=None, fleet="ours", disk=None):
     """One life of an agent under that blocklist: what it blocks, and what it reports as kept."""
     history, switch = History(revision=edition), Switch()
     blocks = Blocks(
@@ -43,7 +43,8 @@ def live(path, edition, names, replaces=(), beside=None, fleet="ours"):
     async def run():
         view = SimpleNamespace(state=SimpleNamespace(history=history, latest_round=1))
         server = Server(switch.network("a"))
-        lists = blocklists.Blocklists(view, lambda _: asyncio.sleep(0, blocks), seals_of(fleet))
+        seals = seals_of(fleet)
+        lists = blocklists.Blocklists(view, lambda _: asyncio.sleep(0, blocks), seals, disk)
         lists.mount(server)
         address, guard = await server.listen("a:1"), Guard(path)
         relays = [Client(switch.network("oslo", Role.AGENT), each) for each in ("dead:1", address)]
@@ -56,7 +57,7 @@ def live(path, edition, names, replaces=(), beside=None, fleet="ours"):
             while guard.lacks(lists.forgotten):
                 await asyncio.sleep(0.01)
             beside_it.cancel()
-        while not guard.knows(history):
+        while not guard.knows(history) or guard.lacks(lists.forgotten):
             await asyncio.sleep(0.01)
         await asyncio.sleep(0.3)  # one more try of the dead relay
         with closing(Client(switch.network("b"), address)) as leader:
@@ -101,6 +102,12 @@ def test_an_agent_that_never_heard_of_it_gets_it_if_the_fleet_had_signed_it(path
     assert live(None, 1, "a", beside=path)[0] == "ab"
     assert live(None, 1, "a", beside=path, fleet="another")[0] == "a"
     assert live(None, 3, "a", (1, 2), beside=path)[0] == "a"
+
+
+def test_also_from_a_replica_that_has_restarted_since_unless_it_was_lifted(path, tmp_path):
+    live(None, 1, "a", beside=path, disk=(disk := tmp_path / "forgotten"))
+    assert live(None, 1, "a", disk=disk)[0] == "ab"
+    assert live(None, 3, "a", (1, 2), disk=disk)[0] == "a"
 
 
 def test_a_write_that_failed_is_tried_again(tmp_path):

@@ -13,7 +13,7 @@ from hopfleet.coordinator.greetings import Basis
 from hopfleet.coordinator.replica import _Replica
 from hopfleet.coordinator.roster import Roster, admit
 from hopfleet.coordinator.state import State, encode_state
-from hopfleet.coordinator.stored_set import store_list
+from hopfleet.coordinator.stored_set import read_homes, store_list
 from hopfleet.core.errors import InputError
 from hopfleet.net import Server
 from hopfleet.store.disk import Disk, mark_restored
@@ -186,7 +186,8 @@ def restore_generation(tmp_path, machines, name):
         shutil.rmtree(tmp_path / machine, ignore_errors=True)
         name_generation(tmp_path, [machine + replica], name)
         disk = Disk(store := tmp_path / machine / replica / "store")
-        asyncio.run(disk.remember(Marks(addresses=frozenset(f"{each}:7400" for each in "abc"))))
+        addresses = frozenset(f"{each} {each}:7400" for each in "abc")
+        asyncio.run(disk.remember(Marks(addresses=addresses)))
         mark_restored(store)
 
 
@@ -216,6 +217,20 @@ def test_a_replaced_machine_with_an_empty_disk_stays_out_after_a_restore(start, 
     name_generation(tmp_path, ["aa", "bb", "nc"], 2)
     shutil.rmtree(tmp_path / "c")
     assert start(moved="ab", late="n", **fleet, c="abc")[:3] == [RUNS] * 3
+
+
+def test_but_only_its_own_earlier_addresses_make_a_machine_a_stray(start, tmp_path):
+    restore_generation(tmp_path, ["aa", "bb", "nc"], 1)
+    start(moved="ab", **dict.fromkeys("abn", "abc"))
+    assert read_homes(read_config(tmp_path / "n.toml"), "c")["c"].earlier == ("c:7400",)
+
+
+@known_issue("An old majority that is cut off runs on after a restore")
+def test_removed_replicas_do_not_run_while_they_are_cut_off(start, founded, tmp_path):
+    name_generation(tmp_path, ["aa", "bb", "cc"], 1)
+    restore_generation(tmp_path, ["aa"], 1)
+    assert start(a="a") == [RUNS]
+    assert RUNS not in start(b="abc", c="abc")
 
 
 def test_one_that_founded_a_fleet_alone_stops_when_the_others_return(start, founded, tmp_path):

@@ -204,6 +204,8 @@ class Leader:
         await self._catalogue.prune(round, schedule.keep_maps, schedule.keep_hops)
 
     async def _lead(self) -> NoReturn:
+        if self._state.unchecked:
+            await self._await_agents()
         while True:
             if self._state.unchecked and time.monotonic() >= self._reread_at:
                 await self._check_files()
@@ -220,6 +222,12 @@ class Leader:
                     if self._round_is_due():
                         await self._open_due_round()
             await asyncio.sleep(STEP_S)
+
+    async def _await_agents(self) -> None:
+        """After a restore, any one of them may be alone in knowing a block or a map's number."""
+        async with self._loading:
+            if await self._store.until_reminded():
+                await self._change(await self._reminder())
 
     async def _check_files(self) -> None:
         async with self._loading:

@@ -89,8 +89,8 @@ async def revise(
     """A reload. The files of `source` are taken whatever their history."""
     loader = _Loader(config, replica, state)
     saved = await loader.saved()
-    if saved is None and state.phase is not Phase.PUBLISHED:
-        raise InputError(f"the job of round {state.latest_round} is lost; reload once it has ended")
+    if saved is None:
+        _check_ended(state)
     return await loader.stage(saved, await loader.wanted(saved, asked=True, source=source), epoch)
 
 
@@ -98,7 +98,8 @@ async def resume(config: Config, replica: str, epoch: int, state: State) -> Load
     """The stored job may come from a backup, so take up the edits that a round's start would."""
     loader = _Loader(config, replica, state)
     saved = await loader.saved() if state.unchecked else None
-    if saved is None and state.lost_budgets and state.phase is Phase.PUBLISHED:
+    if saved is None and state.lost_budgets:
+        _check_ended(state)
         return await loader.stage(None, await loader.wanted(None, asked=False), epoch)
     if saved is None:
         return Loaded(state.round, state.schedule, None)
@@ -113,6 +114,12 @@ async def resume(config: Config, replica: str, epoch: int, state: State) -> Load
     return Loaded(
         state.round, saved.schedule, None, (), tuple(staged), loader.unread, budgets_of(saved)
     )
+
+
+def _check_ended(state: State) -> None:
+    """A round whose job is lost ends as soon as a shard or its builder finds that out."""
+    if state.phase is not Phase.PUBLISHED:
+        raise InputError(f"the job of round {state.latest_round} is lost; reload once it has ended")
 
 
 async def take_first(config: Config, replica: str, epoch: int, state: State) -> Loaded:

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.state import Phase, Round, State
-from hopfleet.core.history import Budgets, Memory, last_editions
+from hopfleet.core.history import Budgets, History, Memory, last_editions
 from hopfleet.maps.manifest import Manifest, read_manifest
 from hopfleet.store import Descent, Highest, Lost, NotKept, Store
 
@@ -88,13 +88,24 @@ def reminded(state: State, memories: Collection[Memory], signed: Iterable[Budget
     if known > history.version:
         state = replace(state, used=min(known, state.latest_round + MAPS_LOST))
     lost = [each for each in signed if not history.has(each.edition)]
-    if recalled := max(filter(None, (state.recalled, *lost)), key=lambda b: b.time, default=None):
-        state = replace(state, recalled=recalled, forgotten=(*state.forgotten, recalled.edition))
     editions = {*state.forgotten, *(each.edition for each in memories)}
+    if recalled := _to_compare(state.recalled, lost, history):
+        state = replace(state, recalled=recalled)
+        editions -= {each.edition for each in lost if {*each.fleet} != {*recalled.fleet}}
+        editions.add(recalled.edition)
     forgotten = last_editions(each for each in editions if not history.has(each))
     # A block may have been among them, and now be only in the files of a replica that is away.
     unchecked = state.unchecked or bool((forgotten and state.unread) or state.lost_budgets)
     return replace(state, forgotten=forgotten, unchecked=unchecked)
+
+
+def _to_compare(last: Budgets | None, lost: list[Budgets], history: History) -> Budgets | None:
+    """The latest of one generation, whose earlier ones it has replaced. Another generation may
+    never have known its cuts, and so has its own turn afterwards."""
+    by_time = sorted(filter(None, (last, *lost)), key=lambda each: each.time)
+    latest = {frozenset(each.fleet): each for each in by_time}.values()
+    waiting = [each for each in latest if not history.has(each.edition)]
+    return last if last in waiting else max(waiting, key=lambda each: each.time, default=last)
 
 
 def _is_ahead(state: State, highest: Highest) -> bool:

@@ -15,7 +15,7 @@ import msgspec
 from hopfleet.control.tenure import TERM_S, Tenure, TenureLost, Vacancy, claim, wait_for_vacancy
 from hopfleet.coordinator import calls, loading
 from hopfleet.coordinator.admission import bar_revoked, change_access
-from hopfleet.coordinator.blocklists import Blocklists, read_blocks
+from hopfleet.coordinator.blocklists import FORGOTTEN, Blocklists, read_blocks
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.copies import look
 from hopfleet.coordinator.crew import Crew
@@ -103,7 +103,8 @@ class _Replica:
         seals = partial(Seals, config.credentials)
         self._revocations = Revocations(self._view.store, seals("revocations"))
         read = partial(self._aside, "blocklist", read_blocks)
-        self._blocklists = Blocklists(self._view, read, seals("blocklists"))
+        forgotten = config.data / name / FORGOTTEN
+        self._blocklists = Blocklists(self._view, read, seals("blocklists"), forgotten)
         self._dismissal: str | None = None
 
     async def run(self, tell: Callable[[Note], None]) -> None:
@@ -167,7 +168,7 @@ class _Replica:
         if self._config.source:  # `hopfleet map` has one list for all, and checks it itself
             storing = asyncio.to_thread(store_list, self._config, self._name)
             accepting = self._growth.accept(self._store.count_with)
-            noting = self._view.store.add_address(self._me.address)
+            noting = self._view.store.add_address(self._name, self._me.address)
             greeting = self._roster.run()
             await together([accepting, self._grow(), storing, noting, greeting, self._stay()])
 

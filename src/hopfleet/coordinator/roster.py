@@ -257,7 +257,7 @@ def _claim_home(config: Config, own: Greeting, heard: Collection[Greeting]) -> N
     last = max(each.homes.get(name, Home(0, "")) for each in (own, *heard))
     turn, earlier = max(last.turn + 1, time.time_ns()), {*last.earlier, last.address} - {""}
     with suppress(OSError):  # a restore leaves no homes, so the store keeps their addresses
-        earlier |= read_marks(config.store_dir(name)).addresses - {address}
+        earlier |= read_marks(config.store_dir(name)).addresses_of(name) - {address}
     home = last if last.address == address else Home(turn, address, tuple(sorted(earlier)))
     if home != own.homes.get(name):
         stored_set.store_homes(config, name, own.homes | {name: home})

@@ -161,10 +161,15 @@ class Store:
 
     async def settled_access(self) -> dict[str, Entry]:
         """The same, once a restored fleet has heard from its agents. Tokens are judged by these."""
+        await self.until_reminded()
+        return self._marks.access
+
+    async def until_reminded(self) -> bool:
+        """Wait while a restored fleet gives its agents the time to return. Say if it is one."""
         while True:
-            entries = await self.access()
+            await self._merge(Marks())
             if self._marks.reminded >= self._marks.founded:
-                return entries
+                return self._marks.founded > 0
             await asyncio.sleep(RETRY_S)
 
     async def settle_access(self) -> None:
@@ -174,8 +179,8 @@ class Store:
     async def add_editions(self, editions: Collection[int]) -> None:
         await self._merge(Marks(editions=last_editions(editions)))
 
-    async def add_address(self, address: str) -> None:
-        await self._merge(Marks(addresses=frozenset({address})))
+    async def add_address(self, replica: str, address: str) -> None:
+        await self._merge(Marks(addresses=frozenset({f"{replica} {address}"})))
 
     async def skip_to_epoch(self, epoch: int) -> None:
         await self._merge(Marks(epoch=epoch))

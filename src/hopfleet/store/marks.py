@@ -131,7 +131,7 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     elders: frozenset[int] = frozenset()  # the names of the generations before the backup's
     founded: int = 0  # Unix time in ns at which a restore began it, but after any that it knew
     reminded: int = 0  # `founded`, once agents have had the time to hand revocations back
-    addresses: frozenset[str] = frozenset()  # at which its replicas have run, in any generation
+    addresses: frozenset[str] = frozenset()  # "NAME ADDRESS" of its replicas, in any generation
     # These two belong to a call, and are not kept.
     meant_for: frozenset[int] = frozenset()  # the names that the caller knows, if any
     sender: int = 0  # the caller's place among the replicas, if it is one
@@ -210,6 +210,10 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
         """What a restore keeps of the data that it replaces."""
         used = max([self.used, *self.maps])
         return Marks(access=self.access, used=used, founded=self.founded, addresses=self.addresses)
+
+    def addresses_of(self, replica: str) -> set[str]:
+        pairs = (each.rpartition(" ") for each in self.addresses)
+        return {address for name, _, address in pairs if name == replica}
 
     def is_other_than(self, names: frozenset[int]) -> bool:
         """Whether those are known to be another generation's."""
