@@ -4,7 +4,6 @@ All runs had two cores, and at most 240 targets.
 
 | case | what is known | what is left to try |
 |---|---|---|
-| Reloads that [had not answered after 25 s](independent-check.md) | They were slow, not stuck. With a frozen follower, two took 14 and 15 s, and with a frozen leader four took 17 to 19 s. A survey waits 10 s for a silent replica, and each change of leader starts it again | A shorter wait, which would pass over an edit on a replica that has only paused |
 | [The keeper's worker is lost](second-keeper.md) | With five shards and two workers, the emulator got no probe for 3.6 and 3.9 s | The same at full size |
 | [One lossy vantage](bugs/one-lossy-vantage-limited-the-hubs.md) | One of eight vantages was drawn behind a per-packet balancer with a silent branch. Two rounds learned no limit, and took 433 and 470 s of virtual time, against 406 s without it | The full-size round itself, where the fault needed a first limit |
 | Two prefixes behind a listed router of 1 a second | The round ends, in 1,250 to 1,894 s of virtual time on three drawings. The other 20 prefixes are slowed too | Finding which precaution holds those back |

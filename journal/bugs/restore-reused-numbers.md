@@ -7,7 +7,8 @@
 On empty disks, no round starts until running agents have had 7 s to tell theirs.
 
 **Left.** A round that is unfinished in the backup keeps its number, since its confirmed results are filed under that. On empty disks, only agents know the later numbers.
-Snapshots of all disks cannot be told from a restart, unless an agent knows a later edition of the inputs.
+Snapshots of all disks cannot be told from a restart, unless an agent knows better. So agents remember the last event's id too, about a second after it is saved.
+Skipping the ids at every restart of all replicas would need no agent, but readers take a gap for events that they have missed.
 
 Renumbering the backup's round is ruled out by the first promise: receipts name their round, and a saved result is in that round's map. Three fault tests fetch the restored round by its number after the lost fleet had published it,
 such as `test_a_round_in_the_backup_keeps_its_saved_results_and_the_next_skips_the_lost_maps`. One of the two promises must yield there, and the map's `id` tells the two maps apart.
@@ -16,4 +17,4 @@ A fleet that stood still after its backup, and one that published on, leave the 
 so a week-old backup would skip 100,000 numbers. An agent's word is capped at 10,000, and a clock that is wrong by decades would use up all numbers.
 Nor would it keep the promise, since the latest map goes back to the backup's all the same.
 
-**Tests.** The last in `tests/store/test_events.py`, and `test_a_restore_brings_back_no_revoked_token_and_no_maps_number` in `tests/fleet/test_upkeep.py`. **Cost:** ids of twelve digits after a restore.
+**Tests.** The last in `tests/store/test_events.py`, and `test_a_restore_brings_back_no_revoked_token_and_no_maps_number` in `tests/fleet/test_upkeep.py`. **Cost:** ids of twelve digits after a restore. Each agent rewrites its file after new events, at most once a second.

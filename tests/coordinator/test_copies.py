@@ -409,3 +409,18 @@ def test_a_reload_without_an_edit_stores_the_same_job(behind):
         return asyncio.run(behind.jobs.staged_job(behind.job.standing.whole)).standing
 
     assert whole() == whole()
+
+
+@pytest.mark.parametrize(
+    ("edited", "source", "taken"), [("abc", None, "a"), ("b", "b", "b"), ("c", None, "c")]
+)
+def test_a_reload_waits_for_a_frozen_replica_only_if_the_edit_may_be_there(
+    fleet, monkeypatch, edited, source, taken
+):
+    monkeypatch.setattr(loading, "REACH_S", 0.1)
+    fleet.block(edited, P)
+    fleet.frozen_s = {"c": 0.5 if taken == "c" else 9}
+    loaded = fleet.reload(source)
+    assert loaded.source == taken and fleet.blocks(P)
+    assert loaded.unread == (() if taken == "c" else ("c",))
+    assert ("The files on c could not be read." in loaded.notes) == (taken != "c")

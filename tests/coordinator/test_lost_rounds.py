@@ -1,8 +1,17 @@
 """A restore forgets a round that was running, while its agents still hold results of it."""
 
+import asyncio
+
+from hopfleet.agent.guard import Guard
+from hopfleet.agent.routes import Routes
 from hopfleet.coordinator.recovery import reminded
 from hopfleet.coordinator.state import Phase, Round, State
+from hopfleet.core.directory import Directory
 from hopfleet.core.history import Memory
+from hopfleet.net import Role, Server
+from hopfleet.relay.relay import Relay
+from tests.support.network import Switch
+from tests.support.simulated_loop import simulate
 
 
 def state(number, phase):
@@ -15,3 +24,22 @@ def test_the_number_of_a_lost_round_is_not_used_again():
     memories = [running.history.added_to(Memory())]
     assert reminded(backup, memories).next_round == 3
     assert reminded(running, memories) == running
+
+
+def test_an_agent_tells_of_an_event_that_the_fleet_has_forgotten(tmp_path):
+    async def told(last_event):
+        switch, history = Switch(), state(1, Phase.PUBLISHED).history
+        relay = Relay(
+            "a", switch.network("a"), lambda: Directory(history=history, event=last_event)
+        )
+        relay.mount(server := Server(switch.network("a")))
+        network, relays = switch.network("oslo", Role.AGENT), [await server.listen("a:1")]
+        routes = Routes(network, relays, list, list, Guard(tmp_path / "oslo"))
+        for task in (
+            await asyncio.wait(map(asyncio.create_task, (relay.run(), routes.run())), timeout=5)
+        )[1]:
+            task.cancel()
+        return relay.memories()
+
+    simulate(told(7))
+    assert reminded(State(event=3), simulate(told(3))).event == 7

@@ -16,6 +16,7 @@ from hopfleet.store import Fenced, files
 from hopfleet.store.chain import kept_chain
 from tests.store.test_backups import back_up, restore
 from tests.support.events import change
+from tests.support.known import known_issue
 from tests.support.store import flip_bit, stalls
 
 
@@ -24,12 +25,13 @@ class Leader(events.EventWriter):
 
     def __init__(self, cluster, epoch, webhook=None):
         chain = cluster.client(f"leader{epoch}").events(epoch)
-        self.told = 0
+        self.told = self.remembered = 0
         super().__init__(
             SimpleNamespace(webhook=webhook, credentials=None),
             chain,
             lambda: True,
             lambda: self.told,
+            lambda: self.remembered,
         )
         self.running = asyncio.create_task(self.until_fenced())
 
@@ -184,7 +186,11 @@ async def test_a_webhook_gets_no_events_from_while_there_was_none(cluster, monke
     assert leader.saved.backlog == 1
 
 
-async def test_nor_after_snapshots_that_an_agent_tells_of(cluster):
+@pytest.mark.parametrize(
+    ("edition", "id"),
+    [(7, 0), (0, 2), pytest.param(0, 0, marks=known_issue("Events' ids after snapshots"))],
+)
+async def test_nor_after_snapshots_that_an_agent_tells_of(cluster, edition, id):
     await (await cluster.start()).settle()
     assert await (leader := Leader(cluster, 1)).takes(change("kept"))
     snapshots = [cluster.back_up(index) for index in range(3)]
@@ -194,7 +200,8 @@ async def test_nor_after_snapshots_that_an_agent_tells_of(cluster):
         cluster.restore(index, snapshot)
     await (await cluster.start()).settle()
     for epoch in 2, 3:
-        (leader := await Leader(cluster, epoch).ready()).told = 7
+        (leader := await Leader(cluster, epoch).ready()).told = edition
+        leader.remembered = id
         assert await leader.takes(change(epoch))
     kept, first, second = (each.id for each in leader.saved.events)
     assert kept == 1 and 2 < first == second - 1

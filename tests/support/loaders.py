@@ -65,7 +65,7 @@ class Jobs:
 class Loaders:
     def __init__(self, root, monkeypatch, files_on=NAMES):
         self.root, self.jobs, self.state, self.down = root, Jobs(root / "jobs"), State(), set()
-        self._at_agent = {}
+        self._at_agent, self.frozen_s = {}, {}
         monkeypatch.setattr(Config, "store", lambda *_: self.jobs)
         monkeypatch.setattr(Config, "network", lambda _: None)
         monkeypatch.setattr(loading, "Route", lambda _, address, __: _Line(self, address[0]))
@@ -151,6 +151,8 @@ class _Line:
     async def call(self, method, request, timeout_s):
         if self._name in self._fleet.down:
             raise Unavailable(self._name)
+        if self._name in self._fleet.frozen_s:
+            await asyncio.sleep(self._fleet.frozen_s[self._name])
         try:
             config = self._fleet.config(self._name)
             if method is calls.STAGE:

@@ -61,6 +61,11 @@ class Guard:
         if not self.knows(history):
             self._has_news.set()
 
+    def hear_of_event(self, id: int) -> None:
+        if id > self.memory.event:
+            self.memory = replace(self.memory, event=id)
+            self._has_changed.set()
+
     def hear_of_revocations(self, checksum: int | None) -> None:
         if checksum not in (None, int.from_bytes(self._revocations[:CHECKSUM_BYTES])):
             self._has_other_revocations.set()

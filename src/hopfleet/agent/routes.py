@@ -102,10 +102,12 @@ class Line:
             if history := self._reach.directory.history:
                 self._guard.hear(history)
             self._guard.hear_of_revocations(self._reach.directory.revocations)
+            self._guard.hear_of_event(self._reach.directory.event)
             self._changed()
-        if not (self._reach.directory.history or History()).covers(self._guard.memory):
+        directory, memory = self._reach.directory, self._guard.memory
+        if directory.event < memory.event or not (directory.history or History()).covers(memory):
             self._has_word.set()
-        is_informed = self.is_current and not self._guard.lacks(self._reach.directory.forgotten)
+        is_informed = self.is_current and not self._guard.lacks(directory.forgotten)
         for parcel in () if is_informed else delivery.grants:
             parcel.body.probes = []
         if self._guard.blocked:

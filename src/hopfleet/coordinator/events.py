@@ -32,7 +32,8 @@ log = logging.getLogger(__name__)
 class EventWriter:
     """For one leader's tenure. `saved` holds only what a majority has.
 
-    `lost_edition` tells of disks that have gone back, which leaves them in their generation.
+    Disks that go back stay in their generation. Agents tell of that by a `lost_edition`, or by an
+    id that they have `remembered`.
     """
 
     def __init__(
@@ -41,12 +42,13 @@ class EventWriter:
         chain: Chain,
         leads: Callable[[], bool],
         lost_edition: Callable[[], int] = lambda: 0,
+        remembered: Callable[[], int] = lambda: 0,
     ) -> None:
         self.saved = EventLog()
         self.is_ready = False
         self.leads = leads
         self._config, self._chain, self._lost_edition = config, chain, lost_edition
-        self._entries = 0
+        self._remembered, self._entries = remembered, 0
         self._waiting: asyncio.Queue[tuple[LogEntry, asyncio.Future[None]]] = asyncio.Queue()
         self._grown = asyncio.Event()
         self._heard_at = -math.inf
@@ -119,7 +121,8 @@ class EventWriter:
         self.saved, self._entries = saved, 0
 
     def _has_gone_back(self, saved: EventLog) -> bool:
-        return self._lost_edition() not in (0, saved.lost_edition)
+        has_lost_ids = saved.latest < self._remembered() < IDS_PER_S * time.time()
+        return has_lost_ids or self._lost_edition() not in (0, saved.lost_edition)
 
     async def _save(self, record: LogEntry) -> None:
         """By way of `_write`, so that a failure ends the tenure and not only one call."""

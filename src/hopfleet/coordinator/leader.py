@@ -81,7 +81,11 @@ class Leader:
         """If not 0, it proves that the replicas' disks have gone back in time."""
         return self._state.recalled.edition if self._state.recalled else 0
 
-    async def run(self) -> None:
+    @property
+    def remembered_event(self) -> int:
+        return self._state.event
+
+    async def run(self, last_event: Callable[[], int]) -> None:
         """Raise HopfleetError to leave the work to another replica."""
         await self._take_office()
         self._in_office = True
@@ -91,7 +95,8 @@ class Leader:
         )
         watches = self._keep_record(), self._keep_tally(), self._heed_shards(), self._vouch()
         doubts = self._await_unread(), self._heed_agents()
-        await together([self._lead(), *doubts, *watches, saving, pruning])
+        telling = _follow(last_event, lambda: self._tell_of_event(last_event()))
+        await together([self._lead(), *doubts, *watches, saving, pruning, telling])
 
     async def command(self, order: Order) -> Obeyed:
         command, source = order.command, order.source
@@ -260,6 +265,12 @@ class Leader:
                 await self._change(await self._new_edition(state))
             if (kept := await self._kept()) != self._state.kept:
                 await self._change(partial(replace, kept=kept))
+
+    async def _tell_of_event(self, id: int) -> None:
+        """Agents remember it, for disks that go back. Each writes that down, so not too often."""
+        if id > self._state.event:
+            await self._change(lambda state: replace(state, event=max(state.event, id)))
+            await asyncio.sleep(TALLY_S)
 
     async def _kept(self) -> tuple[Kept, ...]:
         if (history := self._state.history) is None:

@@ -21,7 +21,7 @@ from hopfleet.coordinator.budgets import budgets_of, lost_cuts
 from hopfleet.coordinator.catalogue import Catalogue
 from hopfleet.coordinator.config import Config, fitting_shards
 from hopfleet.coordinator.copies import Edit, Survey, Unchosen, fingerprint, look
-from hopfleet.coordinator.detours import Route
+from hopfleet.coordinator.detours import REACH_S, Route
 from hopfleet.coordinator.forecast import forecast
 from hopfleet.coordinator.machines import Machine
 from hopfleet.coordinator.state import Phase, Round, State
@@ -36,6 +36,7 @@ from hopfleet.maps.reader import Map
 from hopfleet.net import Refused, Unavailable
 from hopfleet.shard.barring import confined
 from hopfleet.store import NotKept, Store
+from hopfleet.store.transfer import together
 
 SURVEY_TIMEOUT_S = 10.0
 STAGE_TIMEOUT_S = 600.0
@@ -287,7 +288,7 @@ class _Loader:
             job = self._config.job.load()
             return Wanted(job, self._replica, _lifting(lifted(saved, job)) if saved else ())
         standing = saved.standing if saved else None
-        survey = await self.survey(standing, only_needs=source)
+        survey = await self.survey(standing, source, is_urgent=asked and not self._state.unchecked)
         if source and source not in survey.complete:
             raise InputError(f"{source} did not answer, or has no input files")
         is_restored = survey.is_restored or self._state.forgotten
@@ -326,8 +327,19 @@ class _Loader:
             return await self._store.staged_job(saved.standing.whole)
         return None
 
-    async def survey(self, standing: Standing | None, only_needs: str | None) -> Survey:
+    async def survey(
+        self, standing: Standing | None, only_needs: str | None, *, is_urgent: bool = False
+    ) -> Survey:
+        """If it `is_urgent`, a silent replica is waited for only while the edit may be there."""
         copies, unread = {}, []
+        names = [each.name for each in self._config.replicas]
+
+        def so_far() -> Survey:
+            absent = [name for name in names if name not in copies]
+            survey = Survey(standing, dict(sorted(copies.items())), absent)
+            if self._state.unchecked and standing and standing.seen:
+                survey.has_gone_back = survey.is_restored or bool(self._state.forgotten)
+            return survey
 
         async def ask(name: str) -> None:
             excused = (InputError,) if only_needs not in (None, name) else ()
@@ -338,14 +350,15 @@ class _Loader:
             except (Unavailable, TimeoutError):
                 unread.append(name)
 
-        names = [each.name for each in self._config.replicas]
-        await asyncio.gather(*map(ask, names))
-        absent = [name for name in names if name not in copies]
+        asking = asyncio.create_task(together(map(ask, names)))
+        while not (await asyncio.wait([asking], timeout=REACH_S))[0]:
+            if is_urgent and _has_edit(survey := so_far(), only_needs):
+                asking.cancel()
+                self.unread = tuple(survey.absent)
+                return survey
+        asking.result()
         self.unread = tuple(sorted(unread))
-        survey = Survey(standing, dict(sorted(copies.items())), absent)
-        if self._state.unchecked and standing and standing.seen:
-            survey.has_gone_back = survey.is_restored or bool(self._state.forgotten)
-        return survey
+        return so_far()
 
     async def _take(self, source: str, chosen: Copy, asked: bool) -> Job:
         if not asked:  # nobody has said that the files are complete
@@ -380,6 +393,15 @@ class _Loader:
             raise InputError(f"on {name}: {error}") from None
 
 
+def _has_edit(survey: Survey, source: str | None) -> bool:
+    """Whether a reload would go through if the replicas that have not answered were dead."""
+    if source:
+        return source in survey.complete
+    with suppress(InputError):
+        return (edit := survey.edit(asked=True)) is not None and not edit.doubt
+    return False
+
+
 def _check_some_files(survey: Survey) -> None:
     if survey.absent and not survey.complete:
         raise survey.unanswered("most replicas have restarted, none with input files")
@@ -398,4 +420,5 @@ def _left(survey: Survey, job: Job) -> tuple[str, ...]:
     assert job.standing
     in_force = job.standing.parts.items()
     names = [name for name, copy in survey.copies.items() if not copy.parts.items() <= in_force]
-    return (f"The files on {', '.join(names)} are out of date, and not used.",) if names else ()
+    left = (names, "are out of date, and not used"), (survey.absent, "could not be read")
+    return tuple(f"The files on {', '.join(each)} {why}." for each, why in left if each)

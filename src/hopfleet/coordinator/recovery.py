@@ -81,7 +81,8 @@ async def squared(state: State, store: Store, config: Config) -> State:
 
 
 def reminded(state: State, memories: Collection[Memory], signed: Iterable[Budgets] = ()) -> State:
-    """Take note of the maps and the editions that agents know, and that the record lacks."""
+    """Take note of the maps, editions and events that agents know, and that the record lacks."""
+    state = replace(state, event=max([state.event, *(each.event for each in memories)]))
     if (history := state.history) is None:
         return state
     known = max((each.version for each in memories), default=0)

@@ -192,6 +192,7 @@ class _Replica:
             hosts=crew.hosts(),
             revocations=self._revocations.checksum,
             forgotten=tuple(self._blocklists.forgotten),
+            event=self._view.state.event,
         )
 
     async def _health(self) -> calls.Health:
@@ -316,13 +317,16 @@ class _Replica:
         log.info("leading in epoch %d", tenure.epoch)
         self._leader = leader = Leader(self._view, tenure, self._children)
         chain = self._view.store.events(tenure.epoch)
-        self._events = EventWriter(
-            self._config, chain, lambda: leader.leads, lambda: leader.lost_edition
+        self._events = events = EventWriter(
+            self._config,
+            chain,
+            lambda: leader.leads,
+            lambda: leader.lost_edition,
+            lambda: leader.remembered_event,
         )
         try:
-            await together(
-                [leader.run(), self._events.run(), self._crew.rebalance(), keep(), stay_fit()]
-            )
+            leading = leader.run(lambda: events.saved.latest)
+            await together([leading, events.run(), self._crew.rebalance(), keep(), stay_fit()])
         except (HopfleetError, OSError) as error:
             log.warning("no longer the leader: %s", error)
         self._leader = self._events = None

@@ -107,6 +107,7 @@ class State(msgspec.Struct, frozen=True):
     recalled: Budgets | None = None  # the latest that agents have handed back
     kept: tuple[Kept, ...] = ()  # blocks that only agents know
     used: int = 0  # the number of the last round that agents know, which may be gone
+    event: int = 0  # the highest id that has been saved, as far as leaders and agents know
     descent: Descent = Descent()  # of its leader's generation, if a restore began that
     problem: str | None = None  # why the last round that was due did not start
     schedule: Schedule | None = None  # from the inputs in force; it overrules the replica's own

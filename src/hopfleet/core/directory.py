@@ -15,6 +15,7 @@ class Directory(msgspec.Struct, frozen=True):
     hosts: dict[int, str] = {}  # by shard: its worker's relay, for agents with no shorter way
     revocations: int | None = None  # the checksum of those that agents should keep
     forgotten: tuple[int, ...] = ()  # editions of the blocklist that agents have handed back
+    event: int = 0  # the id of the last that was saved, for agents to remember
 
     def address(self, round: int, shard: int) -> str | None:
         return self.shards[shard] if round == self.round and shard < len(self.shards) else None

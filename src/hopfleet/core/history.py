@@ -23,6 +23,7 @@ class Memory(msgspec.Struct, frozen=True):
     edition: Annotated[int, msgspec.Meta(ge=0, lt=1 << 62)] = 0
     version: Annotated[int, msgspec.Meta(ge=0)] = 0
     budgets: Annotated[bytes, msgspec.Meta(max_length=1 << 16)] = b""  # as in `History`
+    event: Annotated[int, msgspec.Meta(ge=0, lt=1 << 62)] = 0  # its id
 
 
 class Budgets(msgspec.Struct, frozen=True):
@@ -65,8 +66,8 @@ class History(msgspec.Struct, frozen=True):
         """An edition that this history lacks is not forgotten."""
         version = max(memory.version, self.version)
         if not self.has(memory.edition):
-            return Memory(memory.edition, version, memory.budgets)
-        return Memory(max((memory.edition, *self.editions)), version, self.budgets)
+            return Memory(memory.edition, version, memory.budgets, memory.event)
+        return Memory(max((memory.edition, *self.editions)), version, self.budgets, memory.event)
 
 
 def last_editions(editions: Iterable[int]) -> tuple[int, ...]:
