@@ -90,6 +90,34 @@ def test_agents_that_have_restarted_wait_for_it_too(site):
     until_it_waits_for_c(site, fleet, sent)
 
 
+def test_snapshots_that_pass_for_a_clean_stop_lose_no_result_that_the_third_replica_has(site):
+    def receipts():
+        return sum(each.read_text().count("\n") for each in site.directory.glob("receipts/*"))
+
+    fleet = Deployment(site, "abc", "embedded", every_hours=0, rate=2)
+    fleet.restart_agents("--receipts=receipts")
+    fleet.round("reload")
+    fleet.round("start")
+    fleet.round("pause")
+    go_back = snapshot(site, fleet)
+    before = receipts()
+    fleet.round("resume")
+    site.eventually(lambda: receipts() > before + 10)
+    fleet.stop()
+    data, later = site.directory / "data" / "c", site.directory / "later"
+    data.rename(later)
+    go_back()
+    shutil.rmtree(data)
+    later.rename(data)
+    fleet.start("ab")
+    until_it_waits_for_c(site, fleet, site.emulator.counters().probes)
+    fleet.start("c")
+    fleet.until(lambda status: not status.problem)
+    saved = receipts()
+    fleet.round("cancel", "--wait")
+    assert fleet.client.manifest(1).probes >= saved
+
+
 def test_a_block_that_is_in_no_backup_and_no_file_holds_until_it_is_lifted_by_name(site):
     fleet = Deployment(site, "a", "embedded", every_hours=0)
     fleet.restart_agents(OWN_DISKS)

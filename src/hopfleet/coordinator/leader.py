@@ -102,6 +102,8 @@ class Leader:
         command, source = order.command, order.source
         log.info("%s asked to %s", order.by, command)
         notes: tuple[str, ...] = ()
+        if self._state.awaited and command in (Command.START, Command.RELOAD) and not source:
+            raise Refused(_awaiting(self._state.awaited))
         if command is Command.START:
             self._check_idle()
             async with self._loading:
@@ -209,6 +211,7 @@ class Leader:
         await self._catalogue.prune(round, schedule.keep_maps, schedule.keep_hops)
 
     async def _lead(self) -> NoReturn:
+        await self._await_replicas()
         if self._state.unchecked:
             await self._await_agents()
         while True:
@@ -226,6 +229,20 @@ class Leader:
                 async with self._loading:
                     if self._round_is_due():
                         await self._open_due_round()
+            await asyncio.sleep(STEP_S)
+
+    async def _await_replicas(self) -> None:
+        """Disks that have gone back can pass for a majority that stopped cleanly. Until the others
+        are back, no log is taken over and nothing is published, unless the operator says so."""
+        while self._state.awaited:
+            if not await self._store.outliers() and self._state.awaited:
+                raise HopfleetError(
+                    "all replicas are back, and the record may be older than theirs"
+                )
+            await asyncio.sleep(RETRY_S)
+
+    async def until_logs_are_whole(self) -> None:
+        while self._state.awaited or not self._in_office:
             await asyncio.sleep(STEP_S)
 
     async def _await_agents(self) -> None:
@@ -353,6 +370,7 @@ class Leader:
             raise HopfleetError(f"the job cannot be saved: {complaint(error)}") from None
         edit = await self._new_edition(before, loaded.budgets)
         change = partial(replace, schedule=loaded.schedule, problem=None, unchecked=False)
+        change = partial(change, awaited=())
         if before.unchecked:
             change = partial(change, unread=loaded.unread)
         return lambda state: edit(change(state))
@@ -435,6 +453,7 @@ class Leader:
             state = replace(state, unchecked=True)
         # The last leader may have saved a job, and not lived to say so.
         state = replace(state, incarnations=now, revision=secrets.randbits(63), stands_by=False)
+        state = replace(state, awaited=())
         state = await squared(state, self._store, self._config)
         if self._config.source:
             state = await self._squared_with_agents(state)
@@ -456,7 +475,11 @@ class Leader:
         if not state.unchecked:
             return state
         await asyncio.sleep(HEARING_S)
-        return (await self._reminder())(state)
+        state = (await self._reminder())(state)
+        if state.forgotten and (outliers := await self._store.outliers()):
+            awaited = tuple(name for n, name in enumerate(self._config.names) if n in outliers)
+            return replace(state, awaited=awaited, problem=_awaiting(awaited))
+        return state
 
     async def _change(self, change: Callable[[State], State]) -> None:
         async def write(state: State) -> State | None:
@@ -497,6 +520,14 @@ class Leader:
                 log.warning("%s; trying again", error)
             await asyncio.sleep(RETRY_S)
         return await attempt()
+
+
+def _awaiting(names: tuple[str, ...]) -> str:
+    return (
+        f"agents know of work that the replicas' disks lack, and {', '.join(names)} did not answer "
+        "or catch up. Start all replicas, or give that work up with "
+        "`hopfleet round reload --from NAME`"
+    )
 
 
 def _finished(number: int, state: State) -> State:

@@ -314,6 +314,10 @@ class _Replica:
                 await asyncio.sleep(GLANCE_S)
             raise HopfleetError(self._fitness.flaw)
 
+        async def keep_events() -> None:
+            await leader.until_logs_are_whole()
+            await events.run()
+
         log.info("leading in epoch %d", tenure.epoch)
         self._leader = leader = Leader(self._view, tenure, self._children)
         chain = self._view.store.events(tenure.epoch)
@@ -326,7 +330,7 @@ class _Replica:
         )
         try:
             leading = leader.run(lambda: events.saved.latest)
-            await together([leading, events.run(), self._crew.rebalance(), keep(), stay_fit()])
+            await together([leading, keep_events(), self._crew.rebalance(), keep(), stay_fit()])
         except (HopfleetError, OSError) as error:
             log.warning("no longer the leader: %s", error)
         self._leader = self._events = None

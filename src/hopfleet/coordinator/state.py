@@ -100,7 +100,8 @@ class State(msgspec.Struct, frozen=True):
     pause: Pause = Pause()  # the last order that `paused` has followed
     stuck: str | None = None  # why the round is getting nowhere
     unchecked: bool = False  # the job may be a backup's: no probe until the files have been read
-    unread: tuple[str, ...] = ()  # replicas that were away when that was done
+    awaited: tuple[str, ...] = ()  # replicas that may be alone in having what agents know of
+    unread: tuple[str, ...] = ()  # replicas that were away when the files were read
     editions: tuple[int, ...] | None = None  # of the inputs, if the fleet keeps them
     forgotten: tuple[int, ...] = ()  # those that only agents know: the disks have gone back
     budgets: bytes = b""  # those in force, signed for agents to keep
@@ -167,6 +168,8 @@ class State(msgspec.Struct, frozen=True):
 
     @property
     def duty(self) -> Duty | None:
+        if self.awaited:  # a shard's new owner would cut its log short
+            return None
         if self.round is None:
             return Duty(STANDBY, 1) if self.stands_by else None
         if self.phase is Phase.SEALED:

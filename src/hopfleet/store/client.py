@@ -29,6 +29,8 @@ from hopfleet.store.protocol import (
     MERGE,
     READ_FILE,
     REMNANTS,
+    Held,
+    Holdings,
     Offer,
     Place,
     Progress,
@@ -289,6 +291,30 @@ class Store:
             editions=marks.editions,
             used=marks.used,
         )
+
+    async def outliers(self) -> list[int]:
+        """The replicas that do not answer, or else those that lack records which another has.
+
+        Once there are none, any majority tells of all that any replica knows.
+        """
+
+        async def ask(client: Client) -> Holdings | None:
+            with suppress(*PASSING):
+                return await client.call(MERGE, Marks(), CALL_S)
+            return None
+
+        answers = await asyncio.gather(*map(ask, self._replicas.clients))
+        heard = {n: each for n, each in enumerate(answers) if each and each.serving}
+        if absent := [n for n in range(len(answers)) if n not in heard]:
+            return absent
+        await self._merge(marks := merged(heard.values()))
+        held = [it for each in heard.values() for it in each.segments.items()]
+        kept = [(segment, records) for segment, records in held if marks.keeps(segment.log)]
+        return [
+            n
+            for n, each in heard.items()
+            if any(records.beyond(each.segments.get(name, Held())) for name, records in kept)
+        ]
 
     async def descent(self) -> Descent:
         return merged((await self._replicas.merge(Marks())).values()).descent
