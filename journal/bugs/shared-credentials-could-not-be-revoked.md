@@ -12,6 +12,6 @@
 | deleting the file and running the command again | an operator who had only moved it away would revoke it unawares |
 | shorter lifetimes | a stepped clock or a missed renewal would stop the fleet |
 
-**Left.** It holds once a server has restarted with the list. Replicas trust each other fully, so their own certificate is still replaced only with all others.
+**Left.** It holds once a replica has restarted with [the list](new-replica-accepted-leaked-credentials.md). Replicas trust each other fully, so their own certificate is still replaced only with all others.
 
-**Tests.** The last three in `tests/net/test_credentials.py`. **Cost:** one hash for each connection.
+**Tests.** Those of `--revoke` in `tests/net/test_credentials.py`. **Cost:** one hash for each connection.

@@ -1,12 +1,14 @@
 """A restored fleet hears its agents before it accepts a token."""
 
 import asyncio
+import time
 from types import SimpleNamespace
 
 import pytest
 
 from hopfleet.agent.routes import DETOUR_S
 from hopfleet.control.tenure import TenureLost
+from hopfleet.coordinator.admission import change_access
 from hopfleet.coordinator.backend import FleetBackend
 from hopfleet.coordinator.leader import Leader
 from hopfleet.coordinator.revocations import Revocations
@@ -89,6 +91,21 @@ def test_a_token_stays_revoked_though_no_agent_returns(cluster):
         entries = await store.settled_access()
         running.cancel()
         return entries[token.key]
+
+    assert simulate(scenario()).revoked
+
+
+def test_a_revocation_outranks_an_earlier_grant_that_a_restore_had_lost(cluster):
+    async def scenario():
+        store = (await (await cluster.start()).settle()).client()
+        backup, revocation = await back_up(cluster), Entry(0, True, "agent", "oslo")
+        await change_access(store, revocation)
+        (grant,) = await change_access(store, revocation._replace(revoked=False))
+        cluster.crash()
+        time.sleep(0.005)
+        await restore(cluster, backup)
+        await change_access(store := cluster.client(), revocation)
+        return (await store.access(grant))[grant.key]
 
     assert simulate(scenario()).revoked
 

@@ -26,7 +26,13 @@ RUNS, WAITS, REFUSED, STOPS = "runs", "waits", "refused", "stops"
 
 
 @pytest.fixture
-def start(tmp_path):
+def admitted():
+    """The configuration that each machine was last started with."""
+    return {}
+
+
+@pytest.fixture
+def start(tmp_path, admitted):
     """Start machines together, each with the list given, and say how they fare.
 
     Machine `b` runs the second replica of its list, and so on. Machine `n` is another for the
@@ -55,7 +61,7 @@ def start(tmp_path):
             except InputError:
                 fates[machine] = REFUSED
                 return
-            fates[machine] = RUNS
+            fates[machine], admitted[machine] = RUNS, config
             store_list(config, name)
             with closing(Server(network)) as server:
                 (roster := Roster(config, name, network, Basis.ADMITTED)).mount(server)
@@ -223,6 +229,16 @@ def test_but_only_its_own_earlier_addresses_make_a_machine_a_stray(start, tmp_pa
     restore_generation(tmp_path, ["aa", "bb", "nc"], 1)
     start(moved="ab", **dict.fromkeys("abn", "abc"))
     assert read_homes(read_config(tmp_path / "n.toml"), "c")["c"].earlier == ("c:7400",)
+
+
+@pytest.mark.parametrize("disk", ["kept", "empty"])
+def test_a_replica_learns_which_credentials_have_leaked(start, founded, tmp_path, admitted, disk):
+    if disk == "empty":
+        shutil.rmtree(tmp_path / "c")
+    for name in "ab":
+        asyncio.run(Disk(tmp_path / name / name / "store").remember(Marks(leaked=frozenset("x"))))
+    assert start(late="c", a="abc", b="abc", c="abc") == [RUNS] * 3
+    assert admitted["c"].leaked == {"x"}
 
 
 @known_issue("An old majority that is cut off runs on after a restore")

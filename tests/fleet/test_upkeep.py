@@ -157,6 +157,8 @@ def test_a_growth_ends_by_itself_although_its_command_and_then_every_replica_is_
         fleet.client = Client(api)
         fleet.until(lambda status: [each.state for each in status.replicas] == ["up"] * 5)
     assert fleet.client.manifest().version == 1
+    lists = [site.directory / "data" / name / "replicas" for name in "abc"]
+    site.eventually(lambda: all("a b c d e" in each.read_text() for each in lists))
     assert "and then two new ones" in site.run("grow", CONFIG, status=2)
 
 
@@ -179,7 +181,7 @@ def test_a_growth_waits_for_a_dead_replica_and_a_mended_file_and_outlasts_a_deat
     site.eventually((root / "data" / "a" / "newcomers").exists)
     replacement.kill()
     site.eventually((root / "data" / "d.control" / "etcd").exists)
-    fleet.until(bool)
+    assert [each.name for each in fleet.until(bool).replicas] == [*"abcde"]  # d or e may lead
     assert "Resumed" in fleet.round("resume")
     fleet.start("c")
     assert "a, b, c, d, e, and all are up" in growing.communicate(timeout=240)[0]

@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from hopfleet.store import Store
+from tests.store.test_backups import back_up, restore
 from tests.support.store import batch, numbers, stalls
 
 
@@ -40,6 +41,22 @@ async def test_newcomers_catch_up_while_an_earlier_replica_is_down(cluster):
     await cluster.settle()
     cluster.crash(0)
     assert numbers(await cluster.client().read(1)) == [1, 2]
+
+
+async def test_also_if_the_fleet_had_as_many_before_a_restore(cluster):
+    await (await cluster.start()).settle()
+    await grow(cluster, told=[0, 1, 2])
+    await cluster.settle()
+    backup = await back_up(cluster)
+    cluster.crash()
+    for index in 3, 4:
+        cluster.wipe(index)
+    cluster.addresses = cluster.addresses[:3]
+    await restore(cluster, backup)
+    await cluster.settle()
+    cluster.crash(2)
+    await grow(cluster, told=[0, 1])
+    assert not await stalls(cluster.settle())
 
 
 async def test_but_not_once_they_have_voted_and_lost_their_disks(cluster):

@@ -33,12 +33,16 @@ def api_url(listen: str, replica: str | None = None) -> str:
 
 class Access:
     def __init__(
-        self, host: str, credentials: Path | None, entries: Callable[[], Awaitable[list[Entry]]]
+        self,
+        host: str,
+        credentials: Path | None,
+        entries: Callable[[], Awaitable[list[Entry]]],
+        leaked: frozenset[str] = frozenset(),
     ) -> None:
         self._entries, self._named = entries, dict[str, Entry]()
         self._asking, self._asked_at = asyncio.Lock(), -math.inf
         self.tls: ssl.SSLContext | None = None
-        self._tokens = accepted_tokens(credentials) if credentials else {}
+        self._tokens = accepted_tokens(credentials, leaked) if credentials else {}
         if not is_loopback(host):
             if not (credentials and self._tokens):
                 raise InputError(

@@ -44,11 +44,14 @@ log = logging.getLogger(__name__)
 
 @asynccontextmanager
 async def serving(
-    backend: Backend, listen: str, credentials: Path | None = None
+    backend: Backend,
+    listen: str,
+    credentials: Path | None = None,
+    leaked: frozenset[str] = frozenset(),
 ) -> AsyncIterator[str]:
     """Serve on HOST:PORT while the block runs, and yield the URL."""
     host, port = split_address(listen)
-    access = Access(host, credentials, backend.access)
+    access = Access(host, credentials, backend.access, leaked)
     server = _Server(backend, access)
     runner = web.AppRunner(
         server.app(), access_log=None, shutdown_timeout=SHUTDOWN_S, keepalive_timeout=IDLE_S

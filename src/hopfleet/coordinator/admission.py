@@ -29,7 +29,9 @@ async def change_access(store: Store, wanted: Entry | None) -> list[Entry]:
         raise Refused(f"the fleet has no entry for {wanted.key}")
     if last is None and len(entries) >= MAX_ENTRIES:
         raise Refused(f"a fleet keeps {MAX_ENTRIES:,} names at most; use a revoked token's again")
-    entry = wanted._replace(turn=last.turn + 1 if last else 1, time=time.time())
+    # By the clock, since a restore can bring back higher turns than any that the fleet now knows.
+    turn = max(last.turn + 1 if last else 1, int(1000 * time.time()))
+    entry = wanted._replace(turn=1 if is_new_token and not last else turn, time=time.time())
     if (entries := await store.access(entry))[entry.key] != entry:
         raise Refused(f"somebody else has just changed {entry.key}")
     log.info("%s %s %s", entry.by, "revoked" if entry.revoked else "admitted", entry.key)

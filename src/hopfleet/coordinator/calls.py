@@ -5,6 +5,7 @@ from typing import Annotated, Any, cast
 import msgspec
 
 from hopfleet.control.tenure import Vacancy
+from hopfleet.coordinator.config import Replica
 from hopfleet.coordinator.machines import Machine
 from hopfleet.coordinator.state import Duty, Tally
 from hopfleet.core.access import Entry
@@ -43,6 +44,7 @@ class Health(msgspec.Struct):
     cut_from: list[str] = []  # replicas that are running, and that it cannot reach
     control: str | None = None
     release: str | None = None
+    accepted: tuple[Replica, ...] = ()  # the longer list, until it has restarted in a growth
 
 
 class Joining(msgspec.Struct):
@@ -56,6 +58,7 @@ class Briefing(msgspec.Struct):
     pool: int | None = None  # of its `Machine`
     replicas: list[str] = []  # their addresses; the worker's file may list more or fewer
     names: tuple[str, ...] = ()  # theirs
+    leaked: frozenset[str] = frozenset()  # as in `Config`
 
 
 class WorkerReport(msgspec.Struct, kw_only=True):

@@ -113,6 +113,7 @@ class Config(msgspec.Struct, frozen=True, kw_only=True):
     run: str = ""  # tells one `hopfleet map` on a state from the next
     source: Path | None = None  # the file that this was read from
     worker: Worker | None = None  # on one, itself
+    leaked: frozenset[str] = frozenset()  # digests that the fleet has revoked, once it is asked
 
     @property
     def names(self) -> tuple[str, ...]:
@@ -135,7 +136,8 @@ class Config(msgspec.Struct, frozen=True, kw_only=True):
         raise InputError(f"{self.job.vantages}: no vantage is named {name!r}")
 
     def network(self) -> TlsNetwork:
-        return TlsNetwork((worker_file if self.worker else coordinator_file)(self.credentials))
+        own = (worker_file if self.worker else coordinator_file)(self.credentials)
+        return TlsNetwork(own, self.leaked)
 
     def role_address(self, name: str, place: int) -> str:
         """Where a replica or a worker runs the role that has this place in its duty."""

@@ -14,6 +14,7 @@ import msgspec
 from hopfleet.coordinator.config import Config, Replica
 from hopfleet.coordinator.stored_set import Home, accepted, names_of, read_homes, refusal, retire
 from hopfleet.net import Client, Method, Network, Refused, Unavailable
+from hopfleet.net.tokens import read_revoked
 from hopfleet.store.disk import read_marks
 from hopfleet.store.marks import Marks
 from hopfleet.store.quorum import NEWCOMERS
@@ -42,6 +43,7 @@ class Greeting(msgspec.Struct, frozen=True):
     listed: tuple[Replica, ...] = ()  # as its file has them
     homes: dict[str, Home] = {}  # as each has said of itself
     generation: Marks = Marks()
+    leaked: frozenset[str] = frozenset()  # as in `Config`
 
     def is_backed_by(self, other: "Greeting") -> bool:
         """The other is of the same set, though either may be a step ahead in a growth."""
@@ -85,6 +87,7 @@ def own_greeting(config: Config, name: str, basis: Basis) -> Greeting:
         listed=config.replicas,
         homes=read_homes(config, name),
         generation=marks.generation,
+        leaked=config.leaked | marks.leaked | read_revoked(config.credentials),
     )
 
 

@@ -331,7 +331,7 @@ class _Loader:
         self, standing: Standing | None, only_needs: str | None, *, is_urgent: bool = False
     ) -> Survey:
         """If it `is_urgent`, a silent replica is waited for only while the edit may be there."""
-        copies, unread = {}, []
+        copies, unread = dict[str, Copy](), []
         names = [each.name for each in self._config.replicas]
 
         def so_far() -> Survey:

@@ -168,7 +168,7 @@ class _Replica:
         if self._config.source:  # `hopfleet map` has one list for all, and checks it itself
             storing = asyncio.to_thread(store_list, self._config, self._name)
             accepting = self._growth.accept(self._store.count_with)
-            noting = self._view.store.add_address(self._name, self._me.address)
+            noting = self._view.store.note_start(self._name, self._me.address, self._config.leaked)
             greeting = self._roster.run()
             await together([accepting, self._grow(), storing, noting, greeting, self._stay()])
 
@@ -208,6 +208,7 @@ class _Replica:
         else:
             health = calls.Health("up" if serving else "catching up")
         health.trouble, health.release = self._fitness.flaw or self._children.failing, RELEASE
+        health.accepted = self._growth.accepted
         health.cut_from, health.control = self._fitness.cut_from, self._config.control
         with suppress(OSError):
             health.disk_bytes, _, health.disk_free_bytes = shutil.disk_usage(directory)

@@ -166,7 +166,7 @@ class _Applicant(Roster):
                 copy.rename(config.store_dir(name))
             shutil.rmtree(copy, ignore_errors=True)
         is_host = any(name in each.replicas for each in self._inviting())
-        return _before_growth(config) if is_host else config
+        return _informed(_before_growth(config) if is_host else config, self.own, *self._all())
 
     async def _copy_store(self, copy: Path) -> None:
         config = self._config
@@ -248,7 +248,12 @@ async def _readmit(config: Config, name: str, network: Network, stored: tuple[st
     if reason := dismissal(running, replace(own, homes={}) if is_listed else own, answers):
         raise InputError(reason)
     _claim_home(running, own, answers)
-    return running
+    return _informed(running, own, *answers)
+
+
+def _informed(config: Config, *heard: Greeting) -> Config:
+    """A new machine may not have been given the list of revoked credentials."""
+    return replace(config, leaked=frozenset().union(*(each.leaked for each in heard)))
 
 
 def _claim_home(config: Config, own: Greeting, heard: Collection[Greeting]) -> None:

@@ -39,9 +39,17 @@ async def ask_shards(view: View) -> list[calls.ShardReport]:
     return reports
 
 
-async def ask_replicas(view: View) -> list[calls.Health]:
-    asking = (view.ask(each.address, calls.HEALTH, None) for each in view.config.replicas)
+async def ask_replicas(view: View, replicas: Sequence[Replica] | None = None) -> list[calls.Health]:
+    asked = view.config.replicas if replicas is None else replicas
+    asking = (view.ask(each.address, calls.HEALTH, None) for each in asked)
     return [answer or _DOWN for answer in await asyncio.gather(*asking)]
+
+
+async def _ask_all_replicas(view: View) -> tuple[tuple[Replica, ...], list[calls.Health]]:
+    """With the newcomers of a growth, since one of them may lead."""
+    listed, healths = view.config.replicas, await ask_replicas(view)
+    newcomers = max((each.accepted for each in healths), key=len)[len(listed) :]
+    return listed + newcomers, healths + await ask_replicas(view, newcomers)
 
 
 async def _ask_crew(view: View) -> tuple[list[calls.WorkerReport], dict[str, str]]:
@@ -102,8 +110,11 @@ async def _refresh(view: View) -> None:
 async def gather_status(view: View) -> FleetStatus:
     await _refresh(view)
     config, state, seats, leader = view.config, view.state, view.shards(), view.seats.get(LEADER)
-    reports, healths, (crew, releases), _ = await asyncio.gather(
-        ask_shards(view), ask_replicas(view), _ask_crew(view), _spread_counts(view, state.round)
+    reports, (replicas, healths), (crew, releases), _ = await asyncio.gather(
+        ask_shards(view),
+        _ask_all_replicas(view),
+        _ask_crew(view),
+        _spread_counts(view, state.round),
     )
     shards = [each.shard for each in reports]
     alive = {name for shard in shards for name in shard.agents}
@@ -116,7 +127,7 @@ async def gather_status(view: View) -> FleetStatus:
         round=round_status(state, shards, view.tallies, now, every_s),
         next_round=state.next_start(every_s) or None,
         paused=state.paused,
-        problem=_problem(state, config.replicas, healths)
+        problem=_problem(state, replicas, healths)
         or flapping(shards)
         or _unfit(crew)
         or _unwatched(state, reports),
@@ -137,7 +148,7 @@ async def gather_status(view: View) -> FleetStatus:
                 address=replica.address,
                 release=health.release,
             )
-            for replica, health in zip(config.replicas, healths, strict=True)
+            for replica, health in zip(replicas, healths, strict=True)
         ],
         workers=list(_workers(view, crew)),
     )

@@ -96,5 +96,5 @@ def _embedded(config: Config, replica: Replica) -> Service:
 async def _serve_api(config: Config, name: str, listen: str) -> None:
     from hopfleet.api.server import serving  # slow to import, and no other process needs it
 
-    async with serving(FleetBackend(config, name), listen, config.credentials):
+    async with serving(FleetBackend(config, name), listen, config.credentials, config.leaked):
         await asyncio.Event().wait()

@@ -88,9 +88,9 @@ def grow(config: Config, say: Callable[[str], None]) -> None:
 
     Only the invitation needs this command. The replicas do the rest by themselves.
     """
-    operator, said = Operator(config.addresses, config.credentials), ""
+    operator, said = Operator(config.addresses, config.credentials), None
     replicas = operator.ask(calls.FLEET_STATUS, None).replicas
-    while {r.name: r.state for r in replicas} != dict.fromkeys(config.names, "up") or said:
+    while {r.name: r.state for r in replicas} != dict.fromkeys(config.names, "up") or said != "":
         if (stage := asyncio.run(_invite(config))) and stage != said:
             say(stage)
         said = stage

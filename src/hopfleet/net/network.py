@@ -7,7 +7,7 @@ import os
 import socket
 import ssl
 import struct
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from contextlib import closing, suppress
 from functools import cached_property
 from pathlib import Path
@@ -114,12 +114,15 @@ class Network(Protocol):
 
 
 class TlsNetwork:
-    """TCP with mutual TLS 1.3, as the holder of one credentials file."""
+    """TCP with mutual TLS 1.3, as the holder of one credentials file.
 
-    def __init__(self, credentials: Path) -> None:
+    It refuses the certificates that its own directory revokes, and those known to have `leaked`.
+    """
+
+    def __init__(self, credentials: Path, leaked: Collection[str] = ()) -> None:
         self._credentials = credentials
         self._client_context = tls_context(credentials)
-        self._revoked = read_revoked(credentials.parent)
+        self.revoked = read_revoked(credentials.parent).union(leaked)
 
     @cached_property
     def _server_context(self) -> ssl.SSLContext:
@@ -158,7 +161,7 @@ class TlsNetwork:
 
     def identify(self, transport: asyncio.BaseTransport) -> Peer | None:
         certificate = transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
-        if digest_of(certificate) in self._revoked:
+        if digest_of(certificate) in self.revoked:
             return None
         return Peer.from_uri(dict(transport.get_extra_info("peercert")["subjectAltName"])["URI"])
 

@@ -80,6 +80,13 @@ class Server:
                 connection.transport.abort()
         self._barred, self._agents_until = peers, until
 
+    def drop_revoked(self) -> None:
+        """End the connections that the network would no longer accept."""
+        for connection in list(self._connections):
+            transport = connection.transport
+            if not transport.is_closing() and self._network.identify(transport) is None:
+                transport.abort()
+
     def close(self) -> None:
         while self._listeners:
             self._listeners.pop().close()

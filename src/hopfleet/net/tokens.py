@@ -4,6 +4,7 @@ import hashlib
 import hmac
 import secrets
 from base64 import b64decode
+from collections.abc import Collection
 from enum import IntEnum
 from itertools import count
 from pathlib import Path
@@ -50,10 +51,10 @@ def webhook_key(directory: Path) -> bytes:
         raise InputError(f"{path}: {cause}; `hopfleet credentials` makes this secret") from None
 
 
-def accepted_tokens(directory: Path) -> dict[bytes, Scope]:
+def accepted_tokens(directory: Path, leaked: Collection[str] = ()) -> dict[bytes, Scope]:
     """The readers' token is the first of a chain from the other that is not revoked, so a server
     needs no file of it."""
-    path, revoked = token_file(directory, Scope.TRACE), read_revoked(directory)
+    path, revoked = token_file(directory, Scope.TRACE), read_revoked(directory).union(leaked)
     if not (path.exists() and (token := path.read_bytes().strip())):
         return {}
     if digest_of(token) in revoked:

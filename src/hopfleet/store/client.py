@@ -181,8 +181,8 @@ class Store:
     async def add_editions(self, editions: Collection[int]) -> None:
         await self._merge(Marks(editions=last_editions(editions)))
 
-    async def add_address(self, replica: str, address: str) -> None:
-        await self._merge(Marks(addresses=frozenset({f"{replica} {address}"})))
+    async def note_start(self, replica: str, address: str, leaked: frozenset[str]) -> None:
+        await self._merge(Marks(addresses=frozenset({f"{replica} {address}"}), leaked=leaked))
 
     async def skip_to_epoch(self, epoch: int) -> None:
         await self._merge(Marks(epoch=epoch))

@@ -122,6 +122,7 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     fences: dict[Log, Term] = {}  # writers of earlier terms are refused
     maps: dict[int, Digest] = {}  # the published ones, by version
     access: dict[str, Entry] = {}  # named tokens and revoked agents, by their keys
+    leaked: frozenset[str] = frozenset()  # the digests that any replica's revoked.txt has listed
     incarnations: dict[int, int] = {}  # by replica; it takes a new one whenever it catches up
     # A fleet's *generation* lasts from its founding or a restore until the next restore.
     names: frozenset[int] = frozenset()  # drawn for the generation by its first replicas
@@ -154,6 +155,7 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
             first_with_hops=max(self.first_with_hops, other.first_with_hops),
             dropped=frozenset(n for n in self.dropped | other.dropped if n >= first_version),
             access=latest_entries(self.access, other.access),
+            leaked=self.leaked | other.leaked,
             names=self.names | other.names,
             is_named=self.is_named or other.is_named,
             former=self.former | other.former,
@@ -203,13 +205,15 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
             former=self.names,
             backups=frozenset({checksum}),
             elders=self.elders | self.former,
+            incarnations={},  # or one that `grow` adds might seem to have voted before
         )
 
     @property
     def legacy(self) -> "Marks":
         """What a restore keeps of the data that it replaces."""
         used = max([self.used, *self.maps])
-        return Marks(access=self.access, used=used, founded=self.founded, addresses=self.addresses)
+        kept = Marks(used=used, founded=self.founded, addresses=self.addresses)
+        return replace(kept, access=self.access, leaked=self.leaked)
 
     def addresses_of(self, replica: str) -> set[str]:
         pairs = (each.rpartition(" ") for each in self.addresses)
