@@ -87,7 +87,7 @@ class Growth:
     def _due(self) -> tuple[Replica, ...]:
         """Only the first replica decides, so that two invitations cannot both be accepted."""
         if self.accepted:
-            return *self.accepted[:-NEWCOMERS], *map(self._as_it_runs, self.accepted[-NEWCOMERS:])
+            return tuple(map(self._as_it_runs, self.accepted))
         for other in self._fellows():
             if not self._objection(other.accepted):
                 return other.accepted
@@ -97,10 +97,11 @@ class Growth:
         heard = map(self._roster.heard.get, names[-NEWCOMERS:])
         return self._invited if all(g and g.has_copy and g.replicas == names for g in heard) else ()
 
-    def _as_it_runs(self, newcomer: Replica) -> Replica:
-        """It may have been replaced at another host since it was accepted."""
-        listed = other.listed if (other := self._started(newcomer.name)) else ()
-        return next((each for each in listed if each.name == newcomer.name), newcomer)
+    def _as_it_runs(self, replica: Replica) -> Replica:
+        """It may have been replaced at another host since the list was accepted."""
+        running = self._started(replica.name), self._roster.own, *self._fellows()
+        listed = next((each.listed for each in running if each and each.name == replica.name), ())
+        return next((each for each in listed if each.name == replica.name), replica)
 
     def _slip(self, wanted: tuple[Replica, ...]) -> str | None:
         """Where an invitation and a newcomer's own file differ."""
