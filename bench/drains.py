@@ -52,6 +52,7 @@ def drains(network, map_, truth, count=SUBJECTS):
     loads = np.bincount(answering(walk(index, *truth.pairs[:2]))[2], minlength=len(values))
     true = [network.router_of(each) for each in values]
     near_of = network.edges["near"].tolist()
+    wires = Counter(network.edges[["near", "far"]].tolist())
     for lowest in np.argsort(-np.bincount(index.addresses.router, loads))[:count]:
         if (router := true[lowest]) is not None:
             (name,) = map_.texts(np.array([lowest]))
@@ -63,10 +64,9 @@ def drains(network, map_, truth, count=SUBJECTS):
         a, b = (true[each] for each in link)
 
         def is_cut(step, a=a, b=b, far=values[link[1]]):
-            is_between = (near_of[step.edge], step.router) == (a, b)
-            return (
-                is_between and step.interface is not None and network.address(step.interface) == far
-            )
+            """The only wire between two routers is cut, whatever address answers behind it."""
+            is_named = step.interface is not None and network.address(step.interface) == far
+            return (near_of[step.edge], step.router) == (a, b) and (is_named or wires[a, b] == 1)
 
         if None not in (a, b):
             verdicts = named_subject(map_, [], [map_.texts(link)]).subject.judge(truth.pairs)

@@ -12,7 +12,7 @@ A listed router was taken to have no unlisted address. And a link's far address 
 
 ## Fix
 The inventory tells two addresses apart only if it has both. An unlisted egress beside a listed one is drained with it.
-A link that is named by an egress is also judged with that router's other addresses. On the same map, each of those drains now strands all 24 paths.
+A link that is named by an egress is also judged with that router's other addresses, unless several egresses before it tell the links apart. On the same map, each of those drains now strands all 24 paths.
 
 ## Test
 `test_a_sole_router_with_two_ways_out_has_no_way_round` and `test_an_unlisted_address_may_be_a_listed_routers` in `tests/maps/test_ways_round.py`.

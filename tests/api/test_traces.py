@@ -7,12 +7,14 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from hopfleet.api import live
 from hopfleet.api.backend import SavedMaps
 from hopfleet.client import Client
 from hopfleet.core import addresses
 from hopfleet.core.events import Example, Kind
 from hopfleet.core.findings import Ending
 from hopfleet.core.probes import Method, Outcome, Result
+from hopfleet.inputs.fields import parse_prefix
 from hopfleet.shard.live import _assuming_silence
 from tests.support.events import change
 from tests.support.maps import Sketch, ip, prefix
@@ -40,7 +42,7 @@ def answering(fleet, *routers, code=None):
     ("routers", "changes", "unmapped"),
     [
         ([1, 2, 7, 8], [], []),
-        ([1, None, 7, 8], [], []),
+        ([1, None, 7, 8], ["unconfirmed"], []),
         ([1, 3, 7, 8], ["branch"], [2]),
         ([1, 2, 60, 8], ["path"], [3]),
         ([1, 3, 9, 7, 8], ["branch"], [2, 3]),
@@ -150,3 +152,33 @@ def test_no_hop_differs_from_one_that_the_map_does_not_know(
     answering(fleet, *routers)
     trace = Client(url, credentials).trace("v0", prefix(target))
     assert trace.changes == ["unconfirmed"] and not any(hop.unmapped for hop in trace.hops)
+
+
+@pytest.mark.parametrize(("routers", "changes"), [([1, 2, 30], []), ([1, 2, 40], ["ending"])])
+def test_a_trace_may_end_where_a_shorter_branch_does(
+    serve, credentials, tmp_path, routers, changes
+):
+    sketch = Sketch(1, vantages=1, inventory={"a": [30], "b": [50]})
+    sketch.route(0, 0, [1, 2, 40, 50])
+    sketch.probe(0, 0, [1, 2, 30, *[None] * 9], flow=1)
+    sketch.link([2, 30])
+    sketch.add("siblings", 30, 50, True)
+    answering(backend := SavedMaps([sketch.build(tmp_path).directory]), *routers)
+    assert Client(serve(backend), credentials).trace("v0", prefix(0)).changes == changes
+
+
+@pytest.mark.parametrize(("roamed", "hosts"), [(1, "1 1 1"), (2, "1 2 1"), ("beef", "1 2 3")])
+def test_vantages_spread_only_over_addresses_that_the_round_found_free(tmp_path, roamed, hosts):
+    (sketch := Sketch(1)).route(0, 0, [1, 2, 3], target=f"2001:db8:1::{roamed}")
+    map_ = sketch.build(tmp_path)
+    aims = (live.aim(map_, f"v{n}", parse_prefix(prefix(0))) for n in range(3))
+    assert [str(each.target[-1]) for each in aims] == hosts.split()
+
+
+def test_another_prefixs_last_hop_is_not_as_mapped(serve, credentials, tmp_path):
+    sketch = Sketch(2, vantages=1, inventory={"a": [30], "b": [50]})
+    sketch.route(0, 0, [1, 2, 30])
+    sketch.route(0, 1, [1, 2, 50])
+    sketch.add("siblings", 30, 50, True)
+    answering(backend := SavedMaps([sketch.build(tmp_path).directory]), 1, 2, 50)
+    assert Client(serve(backend), credentials).trace("v0", prefix(0)).changes == ["branch"]

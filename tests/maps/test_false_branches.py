@@ -305,3 +305,11 @@ def test_a_path_that_passes_its_last_hop_by_an_alias_that_nothing_suggests(sketc
     sketch.route(0, 0, [1, 60, 5, 4])
     graft(sketch, 1, 0, [5, 61])
     assert path_of(sketch.build(tmp_path), 0, 1) == "1 60"
+
+
+def test_a_pairs_own_longer_way_is_not_joined_to_the_end_of_its_trees(tmp_path):
+    (sketch := Sketch()).route(0, 0, [1, 2, 30, 40, 60])
+    sketch.add("members", 1, 0)
+    for hop, router in {2: 2, 6: 70, 7: 80, 8: 40, 9: 60}.items():
+        sketch.hop(0, 1, hop, router)
+    assert path_of(sketch.build(tmp_path), 0, 1) == "1 2! ? ? ? 70! 80! 40! 60!"

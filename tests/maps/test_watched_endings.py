@@ -155,3 +155,13 @@ def test_a_vantage_that_lacks_a_route_does_not_borrow_the_targets_answer(tmp_pat
     sketch.link([11, 2])
     sketch.hop(1, 0, 4, 11, outcome=Outcome.UNREACHABLE, code=0, target="2001:db8:1::77")
     assert detailed_route(sketch.build(tmp_path), "v1", prefix(0)).ending == "unreachable"
+
+
+def test_the_other_router_of_a_lan_refuses_only_its_other_addresses(tmp_path):
+    sketch = Sketch(2, vantages=2, inventory={"a": [300], "b": [400]})
+    sketch.route(0, 0, [100, 200, 300], Ending.REACHED)
+    sketch.route(0, 1, [100, 200, 400, 500])
+    sketch.join(0, 1, [110, 200])
+    sketch.hop(1, 0, 4, 400, outcome=Outcome.UNREACHABLE, code=1, target="2001:db8:1::77")
+    route = detailed_route(sketch.build(tmp_path), "v1", prefix(0))
+    assert (route.ending, route.borrowed) == ("reached", True)

@@ -16,8 +16,9 @@ from hopfleet.maps.drains import usage
 from hopfleet.maps.explain import detailed_route
 from hopfleet.maps.index import Identities
 from hopfleet.maps.reader import Map
+from tests.support.known import known_issue
 from tests.support.lab import tiny
-from tests.support.maps import Sketch, ip
+from tests.support.maps import Sketch, ip, path_of
 
 PAIRS = 18
 OUT, MATE, OTHER = "2001:db8:e:1::1", "2001:db8:e:1::2", "2001:db8:e:2::1"
@@ -219,3 +220,42 @@ def test_two_counters_before_one_loopback_go_round_each_other(tmp_path):
         sketch.add("aliases", side, Signals.COUNTER, None)
     answer = traffic.through_router(sketch.build(tmp_path), ip(200))
     assert (answer.pairs, answer.sole.pairs) == (1, 0)
+
+
+def test_a_router_counts_on_a_way_that_only_the_pairs_own_reply_adds(tmp_path):
+    (sketch := Sketch(2)).route(0, 0, [1, 2, 50, 6])
+    sketch.link([2, 30, 31, 51, 6])
+    sketch.add("aliases", 51, Signals.COUNTER, 50)
+    sketch.add("members", 1, 0)
+    sketch.hop(2, 1, 3, 31)
+    sketch.hop(0, 1, 6, 6)
+    map_ = sketch.build(tmp_path)
+    assert "30" in path_of(map_, 0, 1)
+    assert traffic.through_router(map_, ip(30)).pairs == 1
+
+
+def test_one_of_several_ways_out_is_not_the_only_link_to_the_next_router(tmp_path):
+    drawing = Drawing().sites("core K L M edge#", targets=6).widen("K L M", 2)
+    drawing.sites("core K N edge#", targets=2)
+    network = drawing.set("K L", source=Source.TO_DESTINATION, inventory=True).network()
+    map_ = Map(simulate(network, network.job(), tmp_path).map_dir)
+    hops = detailed_route(map_, "v000", network.prefix_text(0)).hops
+    answer = traffic.through_link(map_, hops[3].addresses[0], hops[4].addresses[0])
+    assert answer.pairs > answer.sole.pairs == 0
+
+
+@known_issue("A drain of an unlisted router that gives no alias signal")
+@pytest.mark.parametrize(
+    ("chains", "source", "mistake"),
+    [
+        (["core a L edge#", "core b L edge#"], Source.INGRESS, "missed"),
+        (["core K|M L edge#"], Source.LOOPBACK, "falsely stranded"),
+    ],
+)
+def test_a_drain_is_right_without_alias_signals(tmp_path, chains, source, mistake):
+    drawing = Drawing()
+    for chain in chains:
+        drawing.sites(chain, targets=2)
+    network = drawing.set("L", source=source).network()
+    map_ = Map(simulate(network, network.job(), tmp_path).map_dir)
+    assert not sum(tally(*each[1:])[mistake] for each in drains(network, map_, Truth(network)))

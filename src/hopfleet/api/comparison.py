@@ -14,8 +14,12 @@ IsLink: TypeAlias = Callable[[LiveHop, LiveHop], bool]  # in the map, on any pat
 _OF_A_HOST = {("reached", None), ("dark", None), ("unreachable", ADDRESS_UNREACHABLE)}
 
 
-def compare(trace: LiveTrace, route: DetailedRoute, is_probed: bool, is_link: IsLink) -> list[Kind]:
-    """Also marks the hops that are off the mapped path. Rounds may have probed another address."""
+def compare(
+    trace: LiveTrace, route: DetailedRoute, is_probed: bool, is_link: IsLink, ends: set[str]
+) -> list[Kind]:
+    """Also marks the hops that are off the mapped path. Rounds may have probed another address.
+    `ends` are the routers at which the pair's branches end."""
+    is_there = _gets_to_end(trace, route, ends)
     expired = [hop for hop in trace.hops if hop.outcome == "time_exceeded"]
     first_turn = [hop for hop in expired if not trace.loop or hop.hop <= trace.loop[0]]
     if route.ending == "loop":  # a map has one turn, and not the way back into it
@@ -23,10 +27,14 @@ def compare(trace: LiveTrace, route: DetailedRoute, is_probed: bool, is_link: Is
     strangers = [hop for hop in expired if not _places(hop, route)]
     for hop in strangers:
         hop.unmapped = _is_told(route, hop.hop)
-    found = _by_strangers(expired, route) or _by_distances(first_turn, trace, route, is_link)
-    found += _by_ending(trace, route, is_probed)
+    found = _by_strangers(expired, route) or _by_distances(first_turn, route, is_link)
+    if trace.ending == route.ending == "reached" and not is_there:
+        found = found or _by_length(first_turn, trace, route)
+    found = found or _by_interfaces(expired, route)
+    found += _by_ending(trace, route, is_probed, is_there)
+    is_unseen = strangers or not is_there or _lacks_a_reply(expired, route, is_link)
     has_unknown = route.status != "traced" or any(at.evidence == "unknown" for at in route.hops)
-    if has_unknown or not route.hops or (strangers and not found):
+    if has_unknown or not route.hops or (is_unseen and not found):
         found.append("unconfirmed")
     return list(dict.fromkeys(found))
 
@@ -51,9 +59,7 @@ def _by_strangers(expired: list[LiveHop], route: DetailedRoute) -> list[Kind]:
     return ["branch" if rejoins and is_nearby else "path"]
 
 
-def _by_distances(
-    expired: list[LiveHop], trace: LiveTrace, route: DetailedRoute, is_link: IsLink
-) -> list[Kind]:
+def _by_distances(expired: list[LiveHop], route: DetailedRoute, is_link: IsLink) -> list[Kind]:
     """Two mapped routers that are nearer or further apart now have lost or gained some between."""
     known = [(hop, places) for hop in expired if (places := _places(hop, route))]
     odd = [
@@ -62,15 +68,40 @@ def _by_distances(
         if afters.isdisjoint(place + far.hop - near.hop for place in befores)
     ]
     odd += [False for first, places in known[:1] if first.hop not in places]
-    if known and trace.ending == route.ending == "reached" and not _gets_to_end(trace, route):
-        last, places = known[-1]
-        silent = sum(hop.hop > last.hop and not hop.address for hop in trace.hops)
-        odd += [False] * (max(places) + silent < len(route.hops) and _has_end(route))
     return ["branch" if all(odd) else "path"] if odd else []
 
 
-def _by_ending(trace: LiveTrace, route: DetailedRoute, is_probed: bool) -> list[Kind]:
-    if trace.ending != "reached" and not _gets_to_end(trace, route):
+def _by_length(expired: list[LiveHop], trace: LiveTrace, route: DetailedRoute) -> list[Kind]:
+    """The target answers sooner than the mapped routers before it could have been passed."""
+    if not (known := [hop for hop in expired if _places(hop, route)]):
+        return []
+    silent = sum(hop.hop > known[-1].hop and not hop.address for hop in trace.hops)
+    is_short = max(_places(known[-1], route)) + silent < len(route.hops)
+    return ["path"] if is_short and _has_end(route) else []
+
+
+def _by_interfaces(expired: list[LiveHop], route: DetailedRoute) -> list[Kind]:
+    """A mapped router that answers from another address was entered by another link."""
+    listed = {address for at in route.hops for address in at.addresses}
+    is_other = any(hop.address not in listed and _places(hop, route) for hop in expired)
+    return ["branch"] if is_other else []
+
+
+def _lacks_a_reply(expired: list[LiveHop], route: DetailedRoute, is_link: IsLink) -> bool:
+    """Whether it met a silence where the map has a router, and knows no silent branch. That router
+    may have kept quiet, or a silent one may have taken its place."""
+    told = [at.hop for at in route.hops if at.addresses]
+    known = [hop for hop in expired if _places(hop, route)]
+    return any(hop < first.hop for first in known[:1] for hop in told) or any(
+        any(near.hop < hop < far.hop for hop in told) and not is_link(near, far)
+        for near, far in pairwise(known)
+    )
+
+
+def _by_ending(
+    trace: LiveTrace, route: DetailedRoute, is_probed: bool, is_there: bool
+) -> list[Kind]:
+    if trace.ending != "reached" and not is_there:
         return ["ending"]
     if not _has_end(route):
         return []
@@ -78,17 +109,20 @@ def _by_ending(trace: LiveTrace, route: DetailedRoute, is_probed: bool) -> list[
     now, mapped = (trace.ending, next(iter(codes), None)), (route.ending, route.code)
     if now == mapped or (trace.ending == route.ending and route.code is None):
         return []
-    if not {now, mapped} <= _OF_A_HOST or not _gets_to_end(trace, route):
+    if not {now, mapped} <= _OF_A_HOST or not is_there:
         return ["ending"]
     if is_probed:
         return ["ending" if route.ending == "reached" or not route.borrowed else "unconfirmed"]
     return [] if "reached" in (trace.ending, route.ending) else ["unconfirmed"]
 
 
-def _gets_to_end(trace: LiveTrace, route: DetailedRoute) -> bool:
-    """To the furthest router that the map knows."""
+def _gets_to_end(trace: LiveTrace, route: DetailedRoute, ends: set[str]) -> bool:
+    """To the furthest router that the map knows, or to the last of a shorter branch."""
     answering = [at for at in route.hops if at.addresses]
-    return not answering or any(_is_at(hop, answering[-1]) for hop in trace.hops)
+    routers = [hop.router for hop in trace.hops if hop.address and hop.address != trace.target]
+    if not answering or ends.intersection(routers[-1:]):
+        return True
+    return any(_is_at(hop, answering[-1]) for hop in trace.hops)
 
 
 def _places(hop: LiveHop, route: DetailedRoute) -> set[int]:

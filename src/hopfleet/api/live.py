@@ -18,6 +18,7 @@ from hopfleet.core.probes import PORT_UNREACHABLE, Outcome, Result
 from hopfleet.maps.answers import DetailedHop, DetailedRoute
 from hopfleet.maps.arrays import NONE, Array, octets
 from hopfleet.maps.explain import detailed_route
+from hopfleet.maps.inference.widening import widen
 from hopfleet.maps.reader import Map
 from hopfleet.shard.live import is_assumed
 from hopfleet.topology import ends
@@ -51,11 +52,20 @@ def aim(map_: Map | None, vantage: str, wanted: Prefix) -> Aim:
         probed = int.from_bytes(octets(map_.index.prefixes.address[ids]).tobytes())
         # Probes to one dead address go a few at a time, so each vantage takes its own.
         is_free = probed == number and route.ending == "dark" and wanted.length <= 112
-        number = probed + is_free * map_.vantage_id(vantage)
+        free = _free_hosts(map_, int(ids[0])) if is_free else 1
+        number = probed + map_.vantage_id(vantage) % free
     if route.ending == "unreachable":  # asking ahead would draw more refusals, which may be scarce
         return Aim(number.to_bytes(16), 0, route)
     gaps = [len(list(run)) for is_gap, run in groupby(route.hops, _is_mute) if is_gap]
     return Aim(number.to_bytes(16), LOOK + max(gaps, default=0), route)
+
+
+def _free_hosts(map_: Map, prefix: int) -> int:
+    """How many addresses from 1 on are surely the prefix's own, and not blocked. Its flows kept
+    to a block that is, and the highest that they went to shows its size."""
+    replies = map_.index.replies
+    start, stop = replies.key.searchsorted([prefix << 32, prefix + 1 << 32])
+    return max(int(replies.flow_key[start:stop].max(initial=0) >> 16), 1)
 
 
 def _is_mute(hop: DetailedHop) -> bool:
@@ -112,7 +122,8 @@ def beside_map(
         return trace
     probed = octets(map_.index.prefixes.address[[map_.prefix_id(route.prefix)]]).tobytes()
     _add_aliases(map_, route, ids[ids != NONE])
-    changes = compare(trace, route, addresses.text(probed) == trace.target, partial(_is_link, map_))
+    is_probed = addresses.text(probed) == trace.target
+    changes = compare(trace, route, is_probed, partial(_is_link, map_), _ends(map_, route))
     return replace(trace, **map_.source, prefix=route.prefix, changes=changes)
 
 
@@ -122,6 +133,21 @@ def _add_aliases(map_: Map, route: DetailedRoute, met: Array) -> None:
         for at in route.hops:
             listed = np.array(list(map(map_.address_id, at.addresses)), np.int64)
             at.likely += map_.texts(met[np.isin(identity[met], identity[listed])])
+
+
+def _ends(map_: Map, route: DetailedRoute) -> set[str]:
+    """The routers at which its branches end, or flows that were balanced with its longest."""
+    index, siblings = map_.index, map_.index.siblings
+    last = [map_.address_id(each) for at in route.hops[-1:] for each in at.addresses]
+    router = np.asarray(index.addresses.router)
+    ids = siblings.b[np.isin(router[siblings.a], router[last]) & siblings.terminal[:]]
+    passed = [map_.address_id(at.addresses[0]) for at in route.hops if at.addresses]
+    ids = ids[~np.isin(router[ids], router[passed])]  # one flow goes on from these
+    if len(index.arcs.key):
+        pair = [map_.vantage_id(route.vantage)], [map_.prefix_id(route.prefix)]
+        graphs = widen(index, *map(np.array, pair))
+        ids = np.append(ids, graphs.address[graphs.is_end[graphs.far[graphs.edge]]])
+    return {each.router for each in map_.interfaces(ids)}
 
 
 def _is_link(map_: Map, near: answers.LiveHop, far: answers.LiveHop) -> bool:

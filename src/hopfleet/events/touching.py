@@ -1,7 +1,7 @@
 """Which events concern a map's path, and which paths an event concerns."""
 
 from collections.abc import Iterable
-from itertools import pairwise
+from itertools import islice, pairwise
 
 import numpy as np
 from msgspec.structs import replace
@@ -9,13 +9,17 @@ from msgspec.structs import replace
 from hopfleet.core import addresses
 from hopfleet.core.errors import InputError
 from hopfleet.core.events import Event, Kind
+from hopfleet.core.prefix_table import keys_of
+from hopfleet.inputs.fields import parse_prefix
 from hopfleet.maps.answers import DetailedRoute, Pair
-from hopfleet.maps.arrays import NONE
+from hopfleet.maps.arrays import NONE, Array
 from hopfleet.maps.drains.examples import crossing_pairs, pairs_among
+from hopfleet.maps.explain import detailed_route
 from hopfleet.maps.reader import Map
 
 MAX_TOUCHING = 20  # the latest
 BESIDE = 2  # hops from a link, within which its way round parts and rejoins
+DRAWS = 5  # for each pair that is wanted
 
 _OF_LINKS = Kind.LINK_DOWN, Kind.LINK_UP
 _OF_REACH = Kind.UNREACHABLE, Kind.REACHABLE
@@ -25,53 +29,130 @@ def with_events(map_: Map, route: DetailedRoute, events: Iterable[Event]) -> Det
     """What came before its round began is in the map."""
     if not (events := [each for each in events if each.confirmed >= map_.manifest.started]):
         return route
-    ends = {addresses.parse(end) for each in events for end in (each.near, each.far) if end}
-    ids = map_.address_ids(np.array([*ends], "S16"))
-    router: dict[str | None, str] = {i.address: i.router for i in map_.interfaces(ids[ids != NONE])}
-    crossed = {address for hop in route.hops for address in (*hop.addresses, *hop.likely)}
-    levels = [{each.router for each in hop.interfaces} for hop in route.hops if hop.interfaces]
-
-    def touches(event: Event) -> bool:
-        if (pair := event.example) and (pair.vantage, pair.prefix) == (route.vantage, route.prefix):
-            return True
-        named = (event.vantage, route.vantage), (event.prefix, route.prefix), (event.asn, route.asn)
-        if any(its not in (None, ours) for its, ours in named):
-            return False
-        near, far = router.get(event.near), router.get(event.far)
-        after = event.example.after if event.example and event.kind is Kind.LINK_UP else ()
-        if event.far in after and event.far not in router:  # the map has the way round it
-            at = after.index(event.far)
-            around = after[max(at - BESIDE, 0) : at], after[at + 1 : at + 1 + BESIDE]
-            return not any(map(crossed.isdisjoint, around))
-        if event.far and event.kind in _OF_LINKS + _OF_REACH:  # a failure cuts both directions
-            return event.far in crossed or any(far in a and near in b for a, b in pairwise(levels))
-        is_passed = event.near in crossed or any(near in level for level in levels)
-        return is_passed or not event.near or (event.kind in _OF_REACH and bool(event.asn))
-
-    return replace(route, events=list(filter(touches, events))[-MAX_TOUCHING:])
+    return replace(route, events=_Path(map_, route).touching(events)[-MAX_TOUCHING:])
 
 
 def touched_pairs(map_: Map, event: Event, limit: int) -> list[Pair]:
     """Some of them, the event's own example first. The map need not be the event's."""
     try:
-        pairs = _pairs_of(map_, event, limit)
+        drawn = _drawn(map_, event, DRAWS * limit)
     except InputError:  # it was made without that link, vantage or prefix
-        pairs = []
-    example = event.example
-    if example and example.vantage in map_.vantage_ids:
-        own = Pair(example.vantage, example.prefix)
-        pairs = [own, *(each for each in pairs if each != own)]
-    return pairs[:limit]
+        drawn = []
+    own = [each for each in _shown(event)[:1] if each.vantage in map_.vantage_ids]
+    others = (
+        each
+        for each in drawn
+        if each not in own
+        and _Path(map_, detailed_route(map_, each.vantage, each.prefix)).touching([event])
+    )
+    return own + list(islice(others, limit - len(own)))
 
 
-def _pairs_of(map_: Map, event: Event, limit: int) -> list[Pair]:
-    if event.kind not in _OF_LINKS and (event.prefix or event.asn):
-        vantages = [map_.vantage_id(event.vantage)] if event.vantage else range(len(map_.vantages))
-        if event.prefix:
-            prefixes = map_.targets_in(event.prefix)
-        else:
-            asns = map_.announcements.of_targets(np.arange(len(map_.index.prefixes.key)))
-            prefixes = np.flatnonzero(asns == event.asn)
-        return pairs_among(map_, np.array(vantages), prefixes, limit)
-    far = event.far if event.kind in _OF_LINKS else None
-    return crossing_pairs(map_, event.near, far or "", limit) if event.near else []
+class _Path:
+    def __init__(self, map_: Map, route: DetailedRoute) -> None:
+        self._map, self._route = map_, route
+        self._crossed = {each for hop in route.hops for each in (*hop.addresses, *hop.likely)}
+        self._levels = [{i.router for i in hop.interfaces} for hop in route.hops if hop.interfaces]
+
+    def touching(self, events: list[Event]) -> list[Event]:
+        ids = self._ids({end for each in events for end in (each.near, each.far) if end})
+        router: dict[str | None, str] = {i.address: i.router for i in self._map.interfaces(ids)}
+        return [it for it in events if self._is_touched(it, *map(router.get, (it.near, it.far)))]
+
+    def _is_touched(self, event: Event, near: str | None, far: str | None) -> bool:
+        """`near` and `far` are its ends' routers."""
+        route, crossed = self._route, self._crossed
+        if Pair(route.vantage, route.prefix) in _shown(event):
+            return True
+        named = (event.vantage, route.vantage), (event.prefix, route.prefix), (event.asn, route.asn)
+        if any(its not in (None, ours) for its, ours in named):
+            return False
+        after = event.example.after if event.example and event.kind is Kind.LINK_UP else ()
+        if event.far in after and not far:  # the map has the way round it
+            at = after.index(event.far)
+            around = after[max(at - BESIDE, 0) : at], after[at + 1 : at + 1 + BESIDE]
+            return not any(map(crossed.isdisjoint, around))
+        if event.far and event.kind in _OF_LINKS + _OF_REACH:  # a failure cuts both directions
+            is_back = any(far in a and near in b for a, b in pairwise(self._levels))
+            # A loopback answers for all links into its router, so the near end counts too.
+            is_untold = not near or any(hop.evidence == "unknown" for hop in route.hops)
+            return is_back or (event.far in crossed and (is_untold or self._passes(event.near)))
+        is_passed = self._passes(event.near)
+        if event.near and not is_passed and not (event.kind in _OF_REACH and event.asn):
+            return False
+        if event.is_shared or event.prefix or not _shown(event):
+            return True
+        return self._is_among(event, is_passed)
+
+    def _passes(self, address: str | None) -> bool:
+        """Whether it may pass that router. Each vantage enters one by another interface, and most
+        of those are never confirmed as aliases."""
+        index, ours = self._map.index, self._ids(self._crossed)
+        theirs = self._ids({address} if address else set())
+        groups = index.addresses.router, index.nodes.node, index.identities.identity
+        return any(np.isin(each[theirs], each[ours]).any() for each in groups if len(each))
+
+    def _is_among(self, event: Event, is_passed: bool) -> bool:
+        """Whether an event about some prefixes of one origin may be about this one."""
+        map_, own = self._map, np.array([self._map.prefix_id(self._route.prefix)])
+        if _are_alike(map_, event, own).any():
+            return True
+        if event.asn is None and not is_passed:  # then only the trees tell the origin
+            return bool(np.isin(_roots(map_, own), _roots(map_, _prefixes(map_, event))).any())
+        is_elsewhere = not is_passed and event.example and event.near in event.example.before
+        return not is_elsewhere and _known_in_full(map_, event) is None
+
+    def _ids(self, texts: set[str]) -> Array:
+        ids = self._map.address_ids(np.array([*map(addresses.parse, texts)], "S16"))
+        return np.asarray(ids[ids != NONE])
+
+
+def _shown(event: Event) -> list[Pair]:
+    """The pairs on which it was measured."""
+    probes = [event.example, *event.witnesses]
+    return [Pair(each.vantage, each.prefix) for each in probes if each and each.prefix]
+
+
+def _prefixes(map_: Map, event: Event) -> Array:
+    """Those of its measured pairs that the map has."""
+    ids = map_.exact(keys_of([parse_prefix(each.prefix) for each in _shown(event)]))
+    return np.asarray(ids[ids != NONE])
+
+
+def _are_alike(map_: Map, event: Event, prefixes: Array) -> Array:
+    """Whether each shares its tree or its last hop with a prefix on which it was measured."""
+    table, shown = map_.index.prefixes, _prefixes(map_, event)
+    found = np.isin(prefixes, shown)
+    for column in table.tree, table.last_hop:
+        found |= np.isin(column[prefixes], np.setdiff1d(column[shown], NONE))
+    return found
+
+
+def _known_in_full(map_: Map, event: Event) -> Array | None:
+    """Those prefixes, if they are as many as it touches."""
+    if event.is_shared or not _shown(event):
+        return None
+    alike = np.flatnonzero(_are_alike(map_, event, np.arange(len(map_.index.prefixes.key))))
+    return alike if len(alike) >= max(event.prefixes, 1) else None
+
+
+def _roots(map_: Map, prefixes: Array) -> Array:
+    table = map_.index.prefixes
+    trees = np.setdiff1d(table.tree[prefixes], NONE)
+    return np.where(table.base[trees] == NONE, trees, table.base[trees])
+
+
+def _drawn(map_: Map, event: Event, count: int) -> list[Pair]:
+    """Pairs that it may touch."""
+    if event.kind in _OF_LINKS:
+        return crossing_pairs(map_, event.near or "", event.far or "", count)
+    prefixes = map_.targets_in(event.prefix) if event.prefix else _known_in_full(map_, event)
+    if prefixes is None and event.asn:
+        asns = map_.announcements.of_targets(np.arange(len(map_.index.prefixes.key)))
+        prefixes = np.flatnonzero(asns == event.asn)
+    if prefixes is None and event.near:
+        return crossing_pairs(map_, event.near, "", count)
+    if prefixes is None:
+        prefixes = _prefixes(map_, event)
+    vantages = [map_.vantage_id(event.vantage)] if event.vantage else range(len(map_.vantages))
+    return pairs_among(map_, np.array(vantages), prefixes, count)

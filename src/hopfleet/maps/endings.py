@@ -147,8 +147,23 @@ def _spares_target(index: ix.Index, prefix: int, refusal: _Refusal, own: PairEnd
     is_last = last_hop != NONE and router[last_hop] == router[refusal.sender]
     lacks_host = is_last and refusal.code == ADDRESS_UNREACHABLE
     # Where a target answers, a filter or a reject route may well cover the rest of its prefix.
-    node = index.nodes.node if len(index.nodes.node) else router
-    is_at_end = last_hop != NONE and node[last_hop] == node[refusal.sender]
     is_spared = prefixes.ending[prefix] == Ending.REACHED and refusal.code is not None
-    is_spared &= is_last or is_at_end or refusal.sender not in index.links.near
+    is_spared = is_spared and (
+        is_last
+        or refusal.sender not in index.links.near
+        or _is_beside(index, refusal.sender, last_hop)
+    )
     return bool(lacks_host or is_spared) or _is_tracers(index, prefix, refusal.sender)
+
+
+def _is_beside(index: ix.Index, sender: int, last_hop: int) -> bool:
+    """Whether it may be the last hop, or another router on its LAN: flows toward some prefix end
+    at either, or both follow one router."""
+    if last_hop == NONE:
+        return False
+    links, siblings, router = index.links, index.siblings, np.asarray(index.addresses.router)
+    node = np.asarray(index.nodes.node) if len(index.nodes.node) else router
+    ours, theirs = ((router == router[it]) | (node == node[it]) for it in (sender, last_hop))
+    befores = (node[links.near[each[links.far]]] for each in (ours, theirs))
+    are_ends = ours[siblings.a] & theirs[siblings.b] & siblings.terminal[:]
+    return bool(ours[last_hop] or are_ends.any() or np.isin(*befores).any())

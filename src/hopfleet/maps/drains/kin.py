@@ -20,7 +20,7 @@ class Kin:
         self._router, self._is_unlisted = router, index.addresses.inventory == NONE
         onward = distinct(ix.pair_key(links.near, router[links.far]))
         self._may_be_egress = np.bincount(ix.high(onward), minlength=len(router)) == 1
-        self.is_egress = np.bincount(egresses(index), minlength=len(router)) > 0
+        self._is_egress = np.bincount(egresses(index), minlength=len(router)) > 0
         self._signals = np.zeros(len(router), np.uint8)
         np.bitwise_or.at(self._signals, index.aliases.address, index.aliases.signals)
         self._counts = self._signals & Signals.COUNTER != 0
@@ -30,8 +30,15 @@ class Kin:
         only by other interfaces: an egress would share its link's subnet with that."""
         links = self._links
         is_apart = self._sharing(own, links.near, self._router[links.far])
-        is_apart &= ~self._sharing(own, links.near, links.far) & ~self.is_egress
-        return np.asarray(self._alike(own) & ~(is_apart & ~self.is_egress[own].any()))
+        is_apart &= ~self._sharing(own, links.near, links.far) & ~self._is_egress
+        return np.asarray(self._alike(own) & ~(is_apart & ~self._is_egress[own].any()))
+
+    def tells_links_apart(self, before: Array, far: int) -> bool:
+        """Whether another address of `far`'s router may mean another link from these. An egress
+        does not tell how its router was entered, but several egresses before it do."""
+        outs = np.intersect1d(before, self._links.near[self._links.far == far])
+        is_egress = self._is_egress[far] or len(self.with_twins(np.array([far]))) > 1
+        return not is_egress or bool(len(outs) > 1 and self._is_egress[before].any())
 
     def _sharing(self, own: Array, ends: Array, others: Array) -> Array:
         is_shared = np.isin(others, others[np.isin(ends, own)])
@@ -59,6 +66,6 @@ class Kin:
         is_twin = is_beside & is_parallel & ~is_unlike
         shared = links.far[~is_twin[links.near] & ~np.isin(links.near, some)]
         is_twin &= np.isin(np.arange(len(is_twin)), links.near[np.isin(links.far, shared)])
-        if self.is_egress[some].any():
-            is_twin |= is_beside & is_unlike & self.is_egress & ~is_parallel
+        if self._is_egress[some].any():
+            is_twin |= is_beside & is_unlike & self._is_egress & ~is_parallel
         return np.union1d(own, np.flatnonzero(is_twin))

@@ -54,8 +54,8 @@ class Names:
         """In both directions. Where `far` is an address, it means that one interface."""
         before = self.addresses(near)
         is_one = not (far in self._listed or self._is_group(far))
-        if is_one and self._kin:  # an egress does not tell by which link its router was entered
-            is_one = not self._kin.is_egress[self._map.address_id(far)]
+        if is_one and self._kin:
+            is_one = self._kin.tells_links_apart(before, self._map.address_id(far))
         after = np.array([self._map.address_id(far)]) if is_one else self.addresses(far)
         there = self.between(before, after)
         back = (

@@ -144,6 +144,25 @@ static bool tree_may_cross(const Pair *p, const Subject *s) {
     return false;
 }
 
+/* A pair's own replies add ways to its tree's, and the subject need not have answered on those. */
+static bool own_way_may_cross(const Pair *p, const Subject *s) {
+    if (!count_of(results_of(&p->ix->replies_key, p->vantage, p->own))) return false;
+    Cells spine;
+    walk(p, &spine);
+    bool is_aside = false;
+    ROWS(row, results_of(&p->ix->replies_key, p->vantage, p->own)) {
+        Id column = hop_of(at(&p->ix->replies_key, row)) - 1;
+        Id cell = column < spine.length ? spine.at[column] : END;
+        Id address = at(&p->ix->replies_address, row);
+        is_aside |= cell < 0 || node_of(p->ix, cell) != node_of(p->ix, address);
+    }
+    if (!is_aside) return false;
+    Graph graph = widen(p, &spine);
+    EACH(node, graph.nodes)
+        if (node >= 0 && at(&s->subject_may_show, node)) return true;
+    return false;
+}
+
 enum { REMEMBERED = 1024 }; /* vantages, each with the last tree that it cannot cross in */
 
 static bool may_cross(const Pair *p, const Subject *s, Id clear[REMEMBERED]) {
@@ -152,7 +171,7 @@ static bool may_cross(const Pair *p, const Subject *s, Id clear[REMEMBERED]) {
     if (may_have_heard(p, s, p->own) || count_of(under(&p->ix->traces_key, p->own))) return true;
     if (*last != key && tree_may_cross(p, s)) return true;
     *last = key;
-    return false;
+    return own_way_may_cross(p, s);
 }
 
 typedef struct {

@@ -87,12 +87,26 @@ static void keep_one_turn(const Index *ix, Cells *cells) {
     }
 }
 
+/* The pair has met strangers past its end, and then a router of its path. So its way there is not
+   its tree's, and may part from that anywhere after its last reply before them. */
+static void forget_refuted(const Pair *p, Cells *cells, List heard) {
+    int known = 0;
+    bool comes_back = false;
+    EACH(met, heard) {
+        if (HIGH(met) < cells->length) known = Py_MAX(known, HIGH(met) + 1);
+        else if (wavers(p, LOW(met))) return;
+        else ANSWERING(column, cells)
+            comes_back |= are_one_router(p->ix, cells->at[column], LOW(met));
+    }
+    while (comes_back && known < cells->length) cells->at[known++] = UNKNOWN;
+}
+
 /* Fits the cells to the pair's own replies, up to the `furthest` hop that counts. */
 static void heed(const Pair *p, const Graph *graph, const Results *own, int furthest,
                  bool is_traced, Cells *cells) {
     Id last = cells->length ? cells->at[cells->length - 1] : UNKNOWN;
     bool is_longer = goes_on(p, graph, cells, own->heard);
-    if (is_longer) append(cells, UNKNOWN);
+    if (is_longer) forget_refuted(p, cells, own->heard), append(cells, UNKNOWN);
     fill_in(cells, own->heard);
     /* If the furthest reply is the last router's, the strangers were a longer way to it. */
     if (is_longer && last >= 0 && ends_at(p->ix, own->heard, last))
