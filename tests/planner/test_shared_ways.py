@@ -8,6 +8,7 @@ from itertools import product
 import pytest
 
 from hopfleet.core.addresses import parse
+from hopfleet.core.job import Settings
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Source
 from hopfleet.lab.simulator import Conditions, simulate
@@ -16,9 +17,11 @@ from hopfleet.maps.build import build
 from hopfleet.maps.paths import routes
 from hopfleet.maps.reader import Map
 from hopfleet.planner import allowance
+from hopfleet.planner.membership import places
 from hopfleet.shard.shard import Shard
 from tests.planner.test_path_ends import play
 from tests.support.known import known_issue
+from tests.support.scripted import Round
 
 VANTAGES = range(6)
 seeds = pytest.mark.parametrize("seed", range(3))
@@ -144,6 +147,38 @@ def test_a_prefix_that_differs_for_one_vantage_is_told_apart(tmp_path, monkeypat
         ways = announce(drawing, "wall0", 60, east)
         ways += announce(drawing, "wall1", 1, lambda v: east(v).replace("t3 c1 e1", "x y z"))
         assert wrong_pairs(drawing, ways, tmp_path / str(seed), seed) == []
+
+
+def one_long_way(seed, monkeypatch):
+    """Few are compared, as in a large origin. Only the last prefix's way from v1 differs."""
+    monkeypatch.setattr(allowance, "BLOCK_PROBES", 0)
+    drawing = Drawing(2, "gw# up#", seed)
+    for wall, targets, way in ("wall0", 30, "p"), ("wall1", 1, " ".join(f"x{n}" for n in range(9))):
+        drawing.sites(f"up0 q pe border edge {wall}", targets=0)
+        drawing.sites(f"up1 {way} pe border edge {wall}", targets=0)
+        drawing.sites(wall, targets=targets, fates=[Fate.DARK]).set(wall, silent=True)
+    return drawing
+
+
+@seeds
+def test_a_prefix_is_told_apart_by_a_second_vantages_distance(tmp_path, monkeypatch, seed):
+    monkeypatch.setattr(places, "EFFORT", dict.fromkeys(places.Part, (0, 0, 0)))
+    result = play(one_long_way(seed, monkeypatch), tmp_path, seed, one_origin=True)
+    assert result.path(1, 30).startswith("gw1 up1 x0 x1")
+
+
+@seeds
+def test_and_stays_apart_in_the_next_round(tmp_path, monkeypatch, seed):
+    drawing = Drawing(6, "gw# up#", seed)
+    announce(drawing, "wall0", 30, east)
+    [way] = announce(drawing, "wall1", 1, lambda v: east(v).replace("t3 c1 e1", "x y z"))
+    cold = play(drawing, tmp_path / "cold", seed, one_origin=True)
+    assert cold.path(3, 30) == f"gw3 up3 {way(3)}"
+    monkeypatch.setattr(allowance, "BLOCK_PROBES", 0)  # as in a large origin
+    network = cold.run.network
+    job = network.job(settings=Settings(seed=seed + 1))
+    warm = Round(network, job, tmp_path / "warm", drawing.names, previous_map=cold.run.map_dir)
+    assert warm.check_promises().path(3, 30) == f"gw3 up3 {way(3)}"
 
 
 @seeds

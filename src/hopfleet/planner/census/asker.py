@@ -64,6 +64,7 @@ class Context:
     unasked: list[tuple[dict[int, End], set[int]]] = field(default_factory=list)
     looping: set[int] = field(default_factory=set)  # prefixes that seem to, and so take long
     routed: dict[int, int] = field(default_factory=dict)  # a traced prefix, by block
+    second_ends: dict[int, End] = field(default_factory=dict)  # another vantage's, at that address
 
     def __post_init__(self) -> None:
         self.bulk = Turnstile(self.prober.tasks, constants.BULK_WINDOW)

@@ -249,6 +249,9 @@ class Block:
             if further and any(each.end == further for each in inquiry.opinions):
                 self._stops.acquit(verdict.end, further)
             self._conclude(verdict)
+            for other in inquiry.opinions:
+                if other.end[:2] == verdict.end[:2] and other.view is not verdict.view:
+                    self._context.second_ends[prefix] = other.end
             others = inquiry.opinions + self._rejected.pop(prefix, [])
             self._second_looks.take_dissent(others, verdict.end)
         else:

@@ -45,6 +45,7 @@ class Census:
         self._context = Context(prober, job, flows, random, self.vantages, proofs_loss, self.last)
         self._descents = Descents(self._context)
         self.lossy_after, self.router = self._context.lossy_after, self._context.router
+        self.second_ends = self._context.second_ends
         # By prefix, where a block has mixed origins: its rest, and who hears of revisions.
         self._regrouped: dict[int, Task[None]] = {}
         self._listeners: dict[int, _Listener] = {}

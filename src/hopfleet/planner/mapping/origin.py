@@ -123,8 +123,10 @@ class Origin:
         self._fit.clear()  # none will come, and nothing would seat a late stranger that waited
         self._take_ends()
         await self._work.finish()
+        self._doubt_members()
         for recalled in self._recalled.values():
-            await recalled
+            self._work.start(self._doubt_merge(recalled))
+        await self._work.finish()
         for route in self.routes:
             await route.own.written
         for prefix in chain(*self._waiting.values()):  # each leads a tree, and so can lead no other
@@ -132,6 +134,35 @@ class Origin:
                 self._tracer.prober.note("members", prefix, prefix)
         self._crew.outdate(self._moved_leaders())
         self._look_around(list(self._unexplored))
+
+    def _doubt_members(self) -> None:
+        """A second vantage may have met a prefix's last hop at a distance that its tree lacks.
+        It is then compared again, and at that place."""
+        trees = {tree.prefix: tree for route in self.routes for tree in route.trees}
+        for prefix in self.prefixes:
+            end, joined = self._crew.census.second_ends.pop(prefix, None), self._joined.get(prefix)
+            if not (end and joined and end[:2] == joined[1][:2]) or prefix in trees:
+                continue
+            tree, goal = trees.get(joined[0]), self._goal(prefix)
+            if not (tree and goal) or tree.loops or end.ending is Ending.LOOP:
+                continue
+            tree.refresh()
+            is_odd = goal.node in tree.next and not tree.may_meet(goal.node, (end.vantage, end.hop))
+            if is_odd and self._tracer.is_steady(tree, end.vantage):
+                self._ends[prefix] = end
+                self._fresh.append(prefix)
+        if self._fresh:
+            self._take_ends()
+
+    async def _doubt_merge(self, recalled: Task[Route]) -> None:
+        """A class of the last map may pass another's few tests, though their trees differ."""
+        await (own := await recalled).own.written
+        if not (joined := self._joined.get(leader := own.tree.prefix)):
+            return
+        for route in [k for k in self.routes if joined[0] in [tree.prefix for tree in k.trees]]:
+            if route is not own and (signs := own.signs_against(route.tree)):
+                strangers = await route.comparison.strangers({leader: joined[1]}, signs)
+                self._send_away(route, route, strangers)
 
     def _look_around(self, prefixes: list[int]) -> None:
         """For links that no tree has. It begins while the census still waits out outages, or its

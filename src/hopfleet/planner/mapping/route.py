@@ -6,9 +6,10 @@ from itertools import takewhile
 
 from hopfleet.core.findings import Ending
 from hopfleet.core.tasks import Task
+from hopfleet.planner import constants
 from hopfleet.planner.census import End
-from hopfleet.planner.membership import Comparison, Difference, Part, Table
-from hopfleet.planner.model.graph import Interface
+from hopfleet.planner.membership import Comparison, Difference, Part, Sign, Table
+from hopfleet.planner.model.graph import Interface, Node
 from hopfleet.planner.model.tree import Tree
 from hopfleet.planner.steps.checks import check_steps
 from hopfleet.planner.steps.grafting import Border, graft
@@ -95,6 +96,19 @@ class Route:
         if site.comparison is None:
             site.comparison = Comparison(tracer, self._table, tree, Part.INNER, site.prefixes)
         return await site.comparison.strangers(ends)
+
+    def signs_against(self, other: Tree) -> list[Sign]:
+        """A few routers on its spines that another class's tree does not pass."""
+        tree, signs = self.tree, dict[Node, Sign]()
+        for each in tree, other:
+            each.refresh()
+        for start, [(vantage, hop)] in tree.ingresses.items():
+            for arc in takewhile(lambda k: k.near not in other.inside, tree.spine(start.node)):
+                hop += arc.length
+                if arc.far not in other.next and arc.links and arc.far in tree.next:
+                    signs.setdefault(arc.far, Sign(tree.prefix, vantage, hop, arc.links[0].far))
+                    break
+        return sorted(signs.values(), key=lambda each: each.at.node.price)[: constants.FLOW_TRIES]
 
     async def turn_back(self, site: Site, ends: Mapping[int, End]) -> None:
         await site.written

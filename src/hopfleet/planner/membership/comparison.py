@@ -3,12 +3,12 @@ a place shares that part of the tree. One that does not is a *stranger*."""
 
 import math
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from itertools import compress
-from typing import TypeAlias
+from typing import NamedTuple, TypeAlias
 
 import numpy as np
 
@@ -22,6 +22,7 @@ from hopfleet.planner.census import End
 from hopfleet.planner.membership.contrast import Contrast, Test
 from hopfleet.planner.membership.places import Answer, Panel, Part, Place
 from hopfleet.planner.membership.table import Table
+from hopfleet.planner.model.graph import Interface
 from hopfleet.planner.model.tree import Tree
 from hopfleet.planner.probing import Flow, Unsent
 from hopfleet.planner.tracing.tracer import Tracer
@@ -40,6 +41,15 @@ class Difference:
     widened: Task[float] | None = None  # gives the share of the places that show it
     asked: int = 0
     found: int = 0
+
+
+class Sign(NamedTuple):
+    """A router that a prefix seems to pass, and the tree does not."""
+
+    prefix: int
+    vantage: int
+    hop: int
+    at: Interface
 
 
 _Found: TypeAlias = dict[int, Difference]
@@ -74,11 +84,11 @@ class Comparison:
         self._is_inner = part is Part.INNER
         self._last_hops: Task[None] | None = None
 
-    async def strangers(self, ends: Mapping[int, End]) -> _Found:
+    async def strangers(self, ends: Mapping[int, End], signs: Sequence[Sign] = ()) -> _Found:
         """Among these prefixes, and among earlier ones if these show a new difference."""
         tasks, found = self._tracer.tasks, _Found()
         cohort = _Cohort(np.array([each for each in ends if each != self._tree.prefix], np.int64))
-        screen = tasks.spawn(self._screen(found, cohort, ends))
+        screen = tasks.spawn(self._screen(found, cohort, ends, signs))
         self._screens = [*(each for each in self._screens if not each.done), screen]
         await screen
         tasks.spawn(self._rest(screen))
@@ -143,7 +153,9 @@ class Comparison:
                 if ends:
                     self._panel.fork_at(last, ends)
 
-    async def _screen(self, found: _Found, cohort: _Cohort, ends: Mapping[int, End]) -> None:
+    async def _screen(
+        self, found: _Found, cohort: _Cohort, ends: Mapping[int, End], signs: Sequence[Sign]
+    ) -> None:
         """Look for differences at random places, once the known ones are out of the way."""
         tracer, panel, group = self._tracer, self._panel, Group(self._tracer.tasks)
 
@@ -166,6 +178,9 @@ class Comparison:
         panel.extend(len(cohort.prefixes))
         for draw in panel.draw, panel.draw_uplinks:
             group.start(self._table.ask(self._tree, *draw(cohort.prefixes), on_odd))
+        for prefix, vantage, hop, at in signs:
+            if not panel.is_past(at):
+                examine(prefix, panel.at(vantage, hop, at), [])
         prefixes = cohort.prefixes.tolist()
         if self._is_inner:  # the census has asked each at one inner place
             for prefix in prefixes:
