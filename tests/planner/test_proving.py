@@ -162,8 +162,18 @@ def test_a_link_is_proved_again_when_an_end_turns_out_to_waver():
     assert bench.see(1, 2)
     bench.proving.follow([(address("b"), address("x"), 0, True)])
     bench.prober.run(bench.proving.finish())
-    assert len(bench.prober.sent) == 2 + 30
+    assert len(bench.prober.sent) == 2 + 2 + 30
     assert bench.proving.proven == pairs("a b 0")
+
+
+def test_but_a_route_that_has_changed_since_is_no_balancer():
+    bench = Bench(lambda _: "a b c")
+    assert bench.see(1, 2) and bench.see(2, 3)
+    bench.path = lambda _: "a x c"
+    bench.proving.follow([(address("c"), address("z"), 0, True)])
+    bench.prober.run(bench.proving.finish())
+    assert bench.proving.proven == pairs("a b 0", "b c 0")
+    assert bench.proving.doubted == pairs("c z 0")
 
 
 @pytest.mark.parametrize(("path", "link"), [("a ! b c", "a b 1"), ("a ! ! b", "a b 2")])

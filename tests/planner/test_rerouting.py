@@ -121,6 +121,21 @@ def test_a_second_change_leaves_each_path_whole_too(tmp_path, searching_s, share
     assert result.score.paths.accuracy.share == 1
 
 
+def test_all_take_the_last_way_if_it_comes_before_any_tree_is_finished(tmp_path, searching_s):
+    def drawn(at_s):
+        return rerouted(searching_s + 2).reroute("p q join", "p x join", at_s)
+
+    once = play(drawn(1e6), tmp_path / "once")
+    rows = [row for row in once.rows("hops") if row["step"] in ("span", "search")]
+    origins = Map(once.run.map_dir).prefix_ids([row["prefix"] for row in rows]) // 3
+    times = np.array([row["time"] for row in rows]) - once.run.manifest.started
+    first_s = min(times[origins == each].max() for each in range(12))
+    for share in 0.5, 0.9:
+        at_s = searching_s + 2 + share * (first_s - searching_s - 2)
+        result = play(drawn(at_s), tmp_path / str(share))
+        assert (ways(result), result.score.paths.accuracy.share) == ({"p x"}, 1)
+
+
 def test_a_change_in_mid_repair_takes_another(tmp_path, searching_s):
     once = play(rerouted(searching_s + 2).reroute("p q join", "p x join", 1e6), tmp_path / "once")
     last = max((row for row in once.rows("hops") if row["step"] == "span"), key=itemgetter("time"))

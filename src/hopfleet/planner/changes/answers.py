@@ -98,7 +98,9 @@ class Answers:
         gains = {}
         for tree, rows in _grouped(loose[leads], loose["prefix"][leads]).items():
             known = self.of(tree)
-            gained = rows[~rows["is_of_end"] & ~np.isin(_places(rows), _places(known))]
+            # A repeat adds nothing, and must not make a finished tree seem to span a later change.
+            rows = rows[rows["is_of_end"] | ~np.isin(_places(rows), _places(known))]
+            gained = rows[~rows["is_of_end"]]
             if gained["time"].max(initial=0) > now - QUIET_S:
                 self._loose.append(rows)
                 continue

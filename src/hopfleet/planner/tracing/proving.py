@@ -12,7 +12,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from hopfleet.core.addresses import Address, is_identity, share_a_link
-from hopfleet.core.findings import Purpose
+from hopfleet.core.findings import RECHECK, Purpose
 from hopfleet.core.job import Router
 from hopfleet.core.probes import Result
 from hopfleet.core.tasks import Future, Group, Task
@@ -33,6 +33,7 @@ TIGHT_SHARE = 0.05  # where a reply takes tens of times as long as the other end
 FIRST_REPEATS = 3  # at each end of a suspect pair, at which most impostors fall
 WAVES, WIDEST_WAVE = 7, 96  # enough where a third of the replies are lost
 LEAST_OVERLAP = 0.1  # of packets that seem to meet both ends; no proof of fewer would end in time
+MOVED_WAVES = 1, 3, 8, 20  # all miss a branch with a fifth of the packets once in 1,000
 KEPT_ENDS = 10_000  # a flow finds its next link soon or never
 
 _weight = cache(rules.weight)
@@ -551,7 +552,23 @@ class Proving:
 
     async def _review(self, pair: Pair, sighting: _Sighting) -> None:
         near, far, gap = pair
+        ends = (sighting.near_hop, near), (sighting.near_hop + gap + 1, far)
+        if any(await self._prober.tasks.gather(self._has_left(sighting.flow, *k) for k in ends)):
+            return
         if not await self._ends_repeat(pair, sighting, {}, tainted=True):
             self.proven.discard(pair)
             if not gap:
                 self.links.discard(near, far)
+
+    async def _has_left(self, flow: Flow, hop: int, address: Address) -> bool:
+        """Whether one other router has taken its place for good. That is a route change, which a
+        proof would take for a per-packet balancer, and so reopen the next proofs too."""
+        flow, likely = replace(flow, results={}, purpose=Purpose.SAMPLE), address
+        for wave in MOVED_WAVES:
+            like, footprint = (RECHECK, "review"), [(likely, 0.9)]
+            asked = [self._prober.probe(flow, hop, footprint, like) for _ in range(wave)]
+            heard = [k.responder for each in asked if (k := await each) and k.responder]
+            likely = heard[0] if heard and likely == address else likely
+            if likely == address or {*heard} != {likely} or 2 * len(heard) < wave:
+                return False
+        return True
