@@ -16,4 +16,5 @@ If only some of the replicas that a reader hears have noted it, the reader asks 
 One replica's note is not enough: its record may never have been confirmed, and the whole round would be set aside for it.
 
 **Tests.** `test_so_does_a_last_record_that_is_damaged_everywhere` in `tests/store/test_restores.py`, and the next three.
-**Cost:** a second fsync for each record. While the replicas in reach are split on such a record, its log waits for another.
+**Cost:** a second fsync for each record. On ext4 on a busy virtual disk, in three alternating runs of 500 records of 32 KB, the median append took 4.0 to 5.3 ms against 3.2 ms at 478ac3b1,
+and the slowest in 100 took 14 to 15 ms against 9 to 10. A shard saves at most five times a second. While the replicas in reach are split on such a record, its log waits for another.

@@ -206,6 +206,16 @@ def test_removed_replicas_retire_whichever_backup_is_restored(start, tmp_path, b
     assert start(late="a", a="a", b="abc", c="abc") == [RUNS, STOPS, STOPS]
 
 
+def test_so_do_they_after_a_restore_from_a_copy_of_a_store(start, tmp_path):
+    assert start(**dict.fromkeys("abcde", "abcde")) == [RUNS] * 5
+    name_generation(tmp_path, ["dd"], 1)
+    for each in "abc":
+        shutil.rmtree(tmp_path / each)
+        shutil.copytree(tmp_path / "d/d/store", tmp_path / each / each / "store")
+    assert start(late="a", a="abc", d="abcde") == [WAITS, RUNS]
+    assert start(late="abc", **dict.fromkeys("abc", "abc"), d="abcde") == [RUNS] * 3 + [STOPS]
+
+
 def test_a_machine_from_an_earlier_restore_retires_nobody(start, tmp_path):
     restore_generation(tmp_path, ["aa", "bb", "cc"], 1)
     assert start(a="a") == [RUNS]

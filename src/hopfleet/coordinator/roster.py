@@ -222,7 +222,11 @@ async def admit(config: Config, name: str, network: Network) -> Config:
     if stored := stored_set.read_list(config, name):
         return await _readmit(config, name, network, stored)
     stored_set.check_disk(config, name)
-    basis = Basis.DATA if config.store_dir(name).exists() else Basis.NOTHING
+    store = config.store_dir(name)
+    with suppress(OSError):
+        if [*store.parent.iterdir()] == [store]:  # a copy, and not a disk that has lost its list
+            mark_restored(store)
+    basis = Basis.DATA if store.exists() else Basis.NOTHING
     applicant = _Applicant(config, name, network, basis)
     excuse = f"{name} waits to hear that the others list the same replicas"
     with closing(Server(network, excuse)) as server:
