@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from hopfleet.core.addresses import text
-from hopfleet.lab.emulator import Change, Kind
+from hopfleet.lab.emulator import Change, Kind, Routers
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate
 from hopfleet.monitor.baseline import Baseline, End
@@ -121,6 +121,21 @@ def test_a_link_that_failed_in_the_round_leaves_no_blame_on_the_next(tmp_path, m
     monkeypatch.setattr(Baseline, "listed", listed)
     monkeypatch.setattr(Impact, "pairs_across", lambda *_: [])
     assert not after(scene, scene.watch(events=tuple(watch.events)), scene.fail("A B"), seconds=30)
+
+
+def test_a_link_that_its_map_has_toward_one_origin_only_is_named_again(tmp_path, monkeypatch):
+    """As if it had returned in the round, after the other origin was traced."""
+    drawing = Drawing().sites("core X m b e# last#", 2, 2).reroute("X m b", "X p q b", FOR_GOOD_S)
+    watch = (scene := Scene(drawing, tmp_path / "first")).watch()
+    after(scene, watch, scene.fail("X m"), seconds=40)
+    assert after(scene, watch, scene.mend("X m"), seconds=20) == ["link_up X m"]
+    down, draft = Routers(scene.network.without_link(scene.link("X m")), 0), Routers.draft
+    monkeypatch.setattr(Routers, "draft", lambda up, *it: draft(down if it[2][3] == 2 else up, *it))
+    later = Scene(drawing, tmp_path / "second")
+    monkeypatch.undo()
+    watch = later.watch(events=tuple(watch.events))
+    assert not after(scene, watch)
+    assert after(scene, watch, scene.fail("X m"), seconds=90) == ["link_down X m"]
 
 
 def test_a_member_of_an_exchange_that_the_map_lacks_hides_no_other(tmp_path):

@@ -44,6 +44,31 @@ def test_an_outage_ends_by_a_way_without_any_mapped_address(echoes, tmp_path, mo
     assert outages(watch.run(150)) == [""]
 
 
+def silenced(monkeypatch, watch, router, prefixes):
+    """Packets for these are dropped just before that router."""
+    draft, networks = watch.routers.draft, {bytes(it[:6]) for it in prefixes}
+
+    def answer(*probe):
+        it = draft(*probe)
+        return None if it and it.router == router and probe[2][:6] in networks else it
+
+    monkeypatch.setattr(watch.routers, "draft", answer)
+
+
+@pytest.mark.parametrize("lost", [3, 1])
+def test_dark_targets_that_lose_only_their_last_hop_are_an_outage(lost, tmp_path, monkeypatch):
+    drawing = Drawing().sites("core e# last#", 2, 3, [Fate.DARK])
+    scene = Scene(drawing, tmp_path, watched=((0, 0),))
+    watch, cut = scene.watch(), (*drawing.routers("last0"), scene.job.targets.network[:lost])
+    silenced(monkeypatch, watch, *cut)
+    assert [(it.kind, it.prefixes) for it in watch.run(170)] == [("unreachable", lost)]
+    silenced(monkeypatch, successor := scene.watch(events=tuple(watch.events)), *cut)
+    assert not successor.run(70)
+    assert {each.reached for each in successor.readings} == {False}
+    monkeypatch.undo()
+    assert outages(successor.run(60)) == [""]
+
+
 def test_usual_refusals_after_a_mapped_outage_are_no_new_one(tmp_path, monkeypatch):
     drawing = Drawing().sites("core P drop# c# d# e# last#", 1, 4, [Fate.NO_ROUTE])
     drawing.sites("core P f# g# h# last#", 2, 3, [Fate.ANSWERS])

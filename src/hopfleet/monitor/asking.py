@@ -1,7 +1,7 @@
 """The probes that follow up a changed answer."""
 
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from itertools import chain, cycle, islice
 
@@ -13,8 +13,9 @@ from hopfleet.core.probes import Method, Outcome, Result
 from hopfleet.maps.arrays import NONE
 from hopfleet.monitor.baseline import NO_ROUTE_CODES, End, FlowHop, Hops, flow_hops_in
 from hopfleet.monitor.courses import Approach, Course
+from hopfleet.monitor.sentinels import Gate
 from hopfleet.monitor.wires import Wires
-from hopfleet.planner.probing import Flow, Prober, Unsent
+from hopfleet.planner.probing import Flow, Unsent
 from hopfleet.topology import ends
 from hopfleet.topology.trace import LONGEST_PATH, Trace, distance
 
@@ -30,10 +31,12 @@ MOST_REMEMBERED = 50_000
 
 
 class Asker:
-    """Its probes raise Unsent if their target is blocked or their agent is away."""
+    """Its probes raise Unsent if their target is blocked or their agent is away. `weigh` is
+    `Silences.weigh`."""
 
-    def __init__(self, prober: Prober, wires: Wires) -> None:
-        self._prober, self._wires, self._baseline = prober, wires, wires.baseline
+    def __init__(self, gate: Gate, wires: Wires, weigh: Callable[[Course], Course]) -> None:
+        self._prober, self._wires, self._baseline = gate.prober, wires, wires.baseline
+        self._heard_at, self._weigh = gate.heard_at, weigh
         self.answers: dict[FlowHop, Address] = {}  # the latest
         self._away_until: dict[int, float] = {}
         self.sightings: dict[Address, FlowHop] = {}  # the same, the other way round
@@ -115,6 +118,7 @@ class Asker:
             self.answers, self.sightings, self._silent_until = {}, {}, {}
         if result and result.responder and result.responder != result.target:
             self.answers[flow_hop], self.sightings[result.responder] = result.responder, flow_hop
+            self._heard_at[[*self._baseline.identities([result.responder])]] = self._prober.now
         return result
 
     async def ask(self, flow_hop: FlowHop, guess: Address | None, tries: int = 1) -> Address | None:
@@ -195,7 +199,8 @@ class Asker:
             before = baseline.sure(listed) | before
         last = trace.arrival or flow.results.get(trace.top)
         ending = _end_of(trace), bool(refusal), last.rtt_ms if last else None, results[-1].time
-        return Course(self._wires, flow_hop, before, listed, dict(sorted(hops.items())), *ending)
+        hops = dict(sorted(hops.items()))
+        return self._weigh(Course(self._wires, flow_hop, before, listed, hops, *ending))
 
     async def traces(self, flow_hops: Iterable[FlowHop], is_brief: bool = False) -> list[Course]:
         """Of those that could be sent."""
@@ -217,7 +222,7 @@ class Asker:
         """The same flows. Silence is slow to trace, so one that still draws none stays as it is."""
 
         async def trace(it: Course) -> list[Course]:
-            if it.end is End.DARK and not it.is_refused:
+            if it.end is End.DARK and not (it.is_refused or it.is_silenced):
                 length = max([it.flow_hop.hop, *it.listed.values()])
                 hops = {it.top + 1, *(hop for hop in (length, length + 1) if hop > it.top)}
                 asks = (self.result(it.flow_hop.at(hop), None, PATIENT_S) for hop in hops)

@@ -92,6 +92,10 @@ class Blame:
         cut_off = {baseline.origin.item(each.prefix) for each in loss.flow_hops}
         origins = cut_off if loss.is_cut else loss.origins
         is_transit, is_own = len(origins) > 1, baseline.index.addresses.inventory[loss.far] != NONE
+        if any(each.is_silenced for each in loss.courses):  # it may only have ceased to send errors
+            await self._try_directly(loss)
+            if loss.answers_across:
+                return False
         if loss.is_the_end and (is_transit or is_own):
             return True
         if loss.is_cut:

@@ -43,6 +43,7 @@ class Course:
     is_refused: bool
     rtt_ms: float | None  # to its target if that answers, or else to its last router
     time: float  # of its last probe
+    is_silenced: bool = False  # its `unheard` last hop has no rate limit that would explain that
 
     @property
     def arrives(self) -> bool:
@@ -76,8 +77,8 @@ class Course:
         """Whether it no longer gets to the end. One router's silence may be its rate limit."""
         table, last = self.wires.baseline.index.prefixes, self.ids.get(self.top, NONE)
         ending, end = (int(it[self.flow_hop.prefix]) for it in (table.ending, table.last_hop))
-        if self.arrives or (end != NONE and self.meets(end)):
-            return False
+        if self.arrives or self.is_silenced or (end != NONE and self.meets(end)):
+            return self.is_silenced
         lacking = max(self.listed.values(), default=0) - self.top
         if self.loops:
             return ending != Ending.LOOP or lacking > 1
@@ -91,6 +92,17 @@ class Course:
         if self.is_refused:
             return bool(following)
         return any(self.listed.keys() & self.wires.after(each) for each in following)
+
+    @property
+    def unheard(self) -> int:
+        """Its prefix's last hop, if it falls silent just before that, and nothing else is amiss."""
+        wires, stop = self.wires, self.ids.get(self.top, NONE)
+        last = wires.baseline.index.prefixes.last_hop.item(self.flow_hop.prefix)
+        if last == NONE or self.end is not End.DARK or self.is_refused or stop not in self.listed:
+            return NONE
+        identity = wires.baseline.identity
+        is_next = any(identity[it] == identity[last] for it in wires.after(stop))
+        return last if is_next and not (self.meets(last) or self.falls_short) else NONE
 
     @cached_property
     def is_lost(self) -> bool:

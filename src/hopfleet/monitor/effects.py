@@ -9,6 +9,7 @@ import numpy as np
 from hopfleet.core.addresses import Address, parse, text
 from hopfleet.core.events import Event
 from hopfleet.maps.arrays import NONE
+from hopfleet.monitor.baseline import FlowHop
 from hopfleet.monitor.courses import Course
 from hopfleet.monitor.locating import Loss
 from hopfleet.monitor.wires import Wires
@@ -24,6 +25,7 @@ class Failure:
         self.flaps = 0
         self.is_mapped = False  # the link may have been down while the map was made
         self.has_sentinel = True
+        self.flow_hops: list[FlowHop] = []  # that crossed it before
         self.losses: list[Loss] = []  # all that it explains
         self._named: list[Loss] = []  # those of its own wires
         self._near, self._far = (parse(end or "::") for end in (event.near, event.far))

@@ -78,6 +78,10 @@ class Failures:
     def is_down(self, subject: str) -> bool:
         return subject in self._known and self._known[subject].is_down
 
+    def once_across(self, wire: int) -> list[FlowHop]:
+        """The flows of its last failure. A map that was made as it returned has only some."""
+        return [it for each in self._known.values() if wire in each.wires for it in each.flow_hops]
+
     def across(self, path: dict[int, int], since: float) -> Failure | None:
         """One that a path lists, and that has been down at any time `since`."""
         known = (each for each in self._known.values() if each.returned_at > since)
@@ -179,6 +183,7 @@ class Failures:
 
     def _watch(self, failure: Failure, flows: list[Answers]) -> None:
         self._known[failure.event.subject] = failure
+        failure.flow_hops = [next(iter(each)) for each in flows]
         vigil = Vigil(self._prober, self._asker, self._wires.baseline, flows)
         self._prober.tasks.spawn(self._follow(failure, vigil))
 

@@ -194,7 +194,8 @@ class Links:
     async def _of_other_origins(self, wire: int, known: set[int]) -> list[Course]:
         """Their flows may have left only the hop that it was at."""
         wires, origin = self._wires, self._wires.baseline.origin.item
-        flow_hops = self._asker.present(wires.flow_hops(wire) + self._listing(wire))
+        mapped = wires.flow_hops(wire) + self._listing(wire)
+        flow_hops = self._asker.present(self.failures.once_across(wire) + mapped)
         others = {origin(it.prefix): it for it in filterfalse(self._is_cut_off, flow_hops)}
         asked = [others[it] for it in others if it not in known and it not in self._strayed]
         return await self._asker.traces(asked[:TRACED])

@@ -16,6 +16,7 @@ from hopfleet.maps.reader import Map
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import Baseline, FlowHop
 from hopfleet.monitor.containment import ContainedProber
+from hopfleet.monitor.courses import Course
 from hopfleet.monitor.ends import Ends
 from hopfleet.monitor.failures import FLAP_S
 from hopfleet.monitor.impact import Impact
@@ -26,6 +27,7 @@ from hopfleet.monitor.reroutes import Reroutes
 from hopfleet.monitor.routes import Routes
 from hopfleet.monitor.samples import Samples
 from hopfleet.monitor.sentinels import TICK_S, Gate
+from hopfleet.monitor.silences import Silences
 from hopfleet.monitor.stand_ins import has_left_the_job
 from hopfleet.monitor.wires import Wires
 from hopfleet.planner.probing import Prober
@@ -63,12 +65,15 @@ class Monitor:
         self._events: list[Event] = []
         self._prober = prober = ContainedProber(host)
         self._gate = gate = Gate(prober, chart.baseline, has_round)
-        asker, samples, emit = Asker(prober, chart.wires), chart.samples, self._emit
+        asker, samples, emit = Asker(gate, chart.wires, self._weigh), chart.samples, self._emit
         self._asker, strayed = asker, set[int]()
+        self._silences = Silences(gate, asker, self._suspect)
         self._links = links = Links(
             gate, asker, chart.wires, chart.impact, emit, self._suspect, strayed, self._is_cut_off
         )
-        self._outages = outages = Outages(gate, asker, samples, links.failures, emit)
+        self._outages = outages = Outages(
+            gate, asker, samples, links.failures, self._silences, emit
+        )
         reroutes = Reroutes(gate, asker, samples, links, emit, strayed)
         self._routes = Routes(gate, asker, samples, links, outages, reroutes)
         self._ends = Ends(gate, asker, samples, self._routes.suspect)
@@ -138,8 +143,11 @@ class Monitor:
         while self._asker.inquiries and prober.now < ends_at:
             await prober.sleep(TICK_S)
 
-    def _suspect(self, flow_hop: FlowHop, expected: Address) -> None:
+    def _suspect(self, flow_hop: FlowHop, expected: Address | None = None) -> None:
         self._routes.suspect(flow_hop, expected)
+
+    def _weigh(self, course: Course) -> Course:
+        return self._silences.weigh(course)
 
     def _is_cut_off(self, flow_hop: FlowHop) -> bool:
         return self._outages.covers(flow_hop)

@@ -19,6 +19,7 @@ from hopfleet.monitor.looks import Looks
 from hopfleet.monitor.reach import Reach, Survey
 from hopfleet.monitor.samples import Samples
 from hopfleet.monitor.sentinels import Gate
+from hopfleet.monitor.silences import Silences
 
 PREFIXES, BEHIND_A_LINK = 24, 5  # of one origin that are traced; a link may cut off thousands
 STEADY_S = 20.0  # for which a return must last
@@ -41,10 +42,12 @@ class Outages:
         asker: Asker,
         samples: Samples,
         failures: Failures,
+        silences: Silences,
         emit: Callable[[Event], None],
     ) -> None:
         self._gate, self._prober, self._baseline = gate, gate.prober, gate.baseline
         self._asker, self._samples, self._failures, self._emit = asker, samples, failures, emit
+        self._silences = silences
         self._followed: defaultdict[int, list[_Outage]] = defaultdict(list)  # by origin
         self._members: defaultdict[str, list[_Outage]] = defaultdict(list)  # by open subject
         # Those from before the map are paced apart, since origins that are gone for good pile up.
@@ -66,6 +69,7 @@ class Outages:
             (outage.reach.lost if event.state else outage.reach.whole).extend(witnesses)
             if event.state:
                 self._members[event.subject].append(outage)
+                self._silences.presume(witnesses)
             outage.is_mapped = story[0].last_normal <= baseline.finished
             self._begin(outage)
 

@@ -33,6 +33,7 @@ class Gate:
         self._spacing_s = 1 / np.minimum(part * settings.share * rates, most)
         self._free_at, self._refuses_at = np.zeros((2, len(rates)))
         self._room = np.ceil(PENDING_S / self._spacing_s).astype(int)
+        self.heard_at = np.full(len(rates), -math.inf)  # by router: its last reply to the monitor
         self.sent_at = prober.now  # of the latest
         self.names = np.full(len(rates), NONE)  # by address: its id in `Prober.addresses`
         self.names[table.seen] = prober.addresses.ids(packed(table.address[table.seen]))
@@ -130,6 +131,7 @@ class Sentinels:
             self.expected[got.row],
             gate.baseline.router,
         )
+        gate.heard_at[gate.baseline.identity[heard[heard != NONE]]] = gate.prober.now
         is_alias = self.by_router[got.row] & (heard != NONE) & (router[heard] == router[expected])
         end = self.end[got.row]
         is_normal = np.where(end == NONE, (heard == expected) | is_alias, _end_so(got, end))
