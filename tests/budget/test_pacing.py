@@ -8,8 +8,8 @@ from itertools import accumulate
 import pytest
 
 from hopfleet.budget import pace as pacing
-from hopfleet.budget.pace import BESIDE_PART, TIMING_SPREAD_S, pace, slot_rate
-from hopfleet.budget.routers import LEAST_ROOM, Routers
+from hopfleet.budget.pace import LEAST_ROOM, BESIDE_PART, TIMING_SPREAD_S, pace, slot_rate
+from hopfleet.budget.routers import Routers
 from hopfleet.core.job import Budget, Job, Settings
 from hopfleet.lab.emulator.buckets import Bucket
 from tests.budget.test_calendar import JOB, SLOW, Counter, address, claim, most_excess

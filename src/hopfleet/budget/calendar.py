@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from hopfleet.budget._calendar import Account, Client, Scheduler, Stream
 from hopfleet.budget.learner import Learner
 from hopfleet.budget.pace import BESIDE_PART, pace
-from hopfleet.budget.routers import LEAST_ROOM, Router, Routers
+from hopfleet.budget.routers import Router, Routers
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import (
     ALIAS,
@@ -162,7 +162,7 @@ class Calendar:
         self._scheduler.memory_s = max(LATE_S, REMEMBERED_RESULTS / self._scheduler.first_rate)
         # A frail router may lie anywhere, so the first probe of each hop limit goes alone.
         paces = {pace(each.budget, job.settings.share) for each in anywhere}
-        frail = [each.slot_s / usual.slot_s for each in paces if each.room < LEAST_ROOM]
+        frail = [each.slot_s / usual.slot_s for each in paces if each.is_frail]
         self._scheduler.scouting = max(frail, default=0)
 
     def _router(self, address: Address) -> Router:

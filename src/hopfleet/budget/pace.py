@@ -15,6 +15,7 @@ NATS = 18.0
 NATS_TARGETS, FEWEST_TARGETS = 2_000_000, 100  # in the round that this is for, and in any
 BOOKED_PART = 0.85  # of a bucket; the rest is for surprises
 MOST_THETA = 3.6  # beyond it, no useful rate of random arrivals is safe
+LEAST_ROOM, SELDOM = 3, 0.005  # see `Pace.is_frail`
 
 BESIDE_PART = 0.6  # of a router's slots: so many more, evenly spaced, fit beside them
 MOST_SHARE = 0.6  # beyond it, those would not fit
@@ -30,6 +31,17 @@ class Pace(NamedTuple):
     theta: float
     reserve: float  # replies a second that one stream may leave unforeseen
     room: float  # for surprises that come at once
+
+    @property
+    def is_frail(self) -> bool:
+        """Whether even a slight chance must be booked there. A small bucket that refills quickly
+        is seldom emptied by what arrives at random beside its slots.
+
+        >>> [pace(Budget(*it), 0.5).is_frail for it in [(20, 3), (100, 2), (100, 3)]]
+        [True, True, False]
+        """
+        load = BESIDE_PART * slot_rate(self.budget) / self.budget.rate
+        return self.room < LEAST_ROOM and math.pow(load, self.room) > SELDOM
 
 
 def slot_rate(budget: Budget, spread_s: float = TIMING_SPREAD_S) -> float:

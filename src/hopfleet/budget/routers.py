@@ -36,7 +36,6 @@ NAMED_PIECES, MOST_UNNAMED = 8, 2.0
 MOST_TIGHTNESS = 5.0
 LEAST_HOST_PART = 0.1  # of the usual rate; a tighter router would stall neighbours that it hosts
 UNLISTED_PART = 0.4  # of a listed router's slots: what its other addresses may get beside them
-LEAST_ROOM = 3  # for surprises; a listed router with less is frail
 
 REVIEW_GROWTH, LEAST_REVIEW_STEP = 0.05, 3  # of its load, after which its rate and heat are renewed
 
@@ -273,7 +272,7 @@ class Routers(dict[Address, Interface]):
         self._allow(router)
         learned = router.limits.rates.values() if router.limits else ()
         router.limited = bool(learned)
-        router.frail = bool(router.name) and full.room < LEAST_ROOM and not router.is_placed
+        router.frail = bool(router.name) and full.is_frail and not router.is_placed
         router.reserve, router.room = router.pace.reserve, router.pace.room
         most = 1 if router.is_placed else MOST_TIGHTNESS
         router.tightness = min(router.pace.slot_s / self.usual.slot_s, most)
