@@ -12,12 +12,14 @@ When other traces hold one up, a scout goes all the way. If no router answers it
 At first a refused scout counted too, and each /48 had three places. An independent test then drew 9 to 21 drops.
 A trace looks further only once its last look has been sent. Live traces keep three places, and one that has had to take turns gets 105 s.
 
-An unlisted last hop with many ingresses can hold more if it filters the scout's vantage, or if the host goes down within those 5 s.
+An unlisted last hop with many ingresses can hold more if the host goes down within those 5 s. It also could if it [filtered the scout](filtered-scout-spoke-for-all.md).
 
 ## Also
 A last hop that filters some vantages could still be overrun in rounds. There too, a silence now frees only its own vantage until nine agree.
 
 A dark address that begins to need discovery within 5 s of a silence stays open. Its probes look the same until they are refused. With no silence counting, a dark prefix that 600 vantages watch would take over an hour.
+A cap of nine unanswered probes at a dark address, the most that one burst could refuse, was tried later in virtual time. Of 60 live traces to one dark address, 8 ended in time, where all had.
+A round of 60 vantages and six dark prefixes took 216 s for 113. It was not kept: any cure must allow at most a burst in every 3 s, and one trace to a dark address needs over 8 such probes.
 
 ## Test
 `tests/budget/test_hosts_going_down.py`, `tests/shard/test_discovery.py`.

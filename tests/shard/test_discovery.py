@@ -7,7 +7,7 @@ from hopfleet.core.findings import NO_PREFIX
 from hopfleet.core.probes import Method, Outcome, Result
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.planner.probing import Flow
-from hopfleet.shard.discovery import DARK_S, Discovery
+from hopfleet.shard.discovery import DARK_S, DARK_VANTAGES, Discovery
 from hopfleet.shard.gauges import Gauges
 from hopfleet.shard.outlook import Outlook
 from hopfleet.shard.requests import Request
@@ -110,3 +110,19 @@ def test_unlisted_addresses_share_their_places_until_a_scout_gets_past_all_route
     assert not discovery.tick(0.1)
     discovery.take_passage(scout)
     assert discovery.tick(0.2) == requests[3:]
+
+
+def test_a_filtered_scouts_silence_speaks_only_for_its_own_vantage():
+    discovery, requests = Discovery(OUTLOOK), [Request() for _ in range(25)]
+    for vantage, request in enumerate(requests):
+        uplink = bytes([0x20, 2, vantage]) + bytes(13)
+        edge = Result(0, Method.UDP, TARGET, 0, 5, Outcome.TIME_EXCEEDED, uplink)
+        request.flow = Flow(vantage, Method.UDP, TARGET, 0, results={5: edge})
+        request.hop_limit, request.flags, request.footprint = 6, 0, ()
+    scout, freed = requests.pop(), []
+    assert sum(not discovery.holds(each) for each in requests) == 3
+    for _ in range(DARK_VANTAGES):
+        scout.flow, scout.hop_limit = discovery.scouts.pop(0), 64
+        discovery.take_silence(scout)
+        freed.append(len(discovery.tick(0.1)))
+    assert freed == [1] * (DARK_VANTAGES - 1) + [13]

@@ -9,6 +9,8 @@ refusal is dear, they go one by one, since the first may show that the others ar
 
 import math
 from collections import deque
+from collections.abc import Collection
+from itertools import islice
 from typing import TypeAlias
 
 from hopfleet.core.addresses import Address
@@ -51,6 +53,7 @@ class Discovery:
         # By live traces' target: until when its scout is out, and until when its return counts.
         self._scouting: dict[Address, float] = {}
         self._scouted: dict[Address, float] = {}
+        self._unheard: dict[Address, set[int]] = {}  # vantages whose scouts met only silence
         self._now = self._looked_at = self._swept_at = 0.0
 
     def holds(self, request: Request) -> bool:
@@ -116,7 +119,15 @@ class Discovery:
             self._dark[_stretch(request.flow, last)] = self._now + DARK_S
             self._freed[self._lane(request)] = None
             self._unanswered.setdefault(request.flow.target, set()).add(request.flow.vantage)
-        self.take_passage(request)
+        if self._is_scout(request):
+            flow = request.flow
+            if flow.target not in self._unheard:
+                waiting = self._waiting.get(flow.target + _UNLISTED, ())
+                others = {it.flow.vantage: it.flow for it in waiting}
+                others.pop(flow.vantage, None)
+                self.scouts += [it.again() for it in islice(others.values(), DARK_VANTAGES - 1)]
+            self._unheard.setdefault(flow.target, set()).add(flow.vantage)
+            self._part_lanes(flow.target)
 
     def take_hop(self, flow: Flow, hop: int) -> None:
         """A Time Exceeded."""
@@ -134,6 +145,8 @@ class Discovery:
         if not (last := self._last_before(request)):
             return flow.target + flow.vantage.to_bytes(2)
         is_scouted = self._scouted.get(flow.target, 0.0) > self._now
+        if unheard := self._unheard.get(flow.target):
+            is_scouted &= _speak_for(unheard, flow)
         is_own = self._outlook.is_listed(last[0]) or (
             is_scouted and toward(flow) not in self._needed
         )
@@ -150,10 +163,18 @@ class Discovery:
             self.scouts.append(flow.again())
 
     def take_passage(self, request: Request) -> None:
-        """No router has answered it."""
-        if request.hop_limit == MAX_HOP_LIMIT and (target := request.flow.target) in self._scouting:
-            self._scouted[target] = self._now + DARK_S
-            self._freed |= {lane: None for lane in self._waiting if lane.startswith(target)}
+        """A host has answered it."""
+        if self._is_scout(request):
+            self._unheard.pop(request.flow.target, None)
+            self._part_lanes(request.flow.target)
+
+    def _is_scout(self, request: Request) -> bool:
+        return request.hop_limit == MAX_HOP_LIMIT and request.flow.target in self._scouting
+
+    def _part_lanes(self, target: Address) -> None:
+        self._scouted[target] = self._now + DARK_S
+        self._scouting[target] = max(self._scouting[target], self._now)
+        self._freed |= {lane: None for lane in self._waiting if lane.startswith(target)}
 
     def _sweep(self) -> None:
         self._swept_at = self._now
@@ -161,7 +182,8 @@ class Discovery:
         self._dark = {stretch: at for stretch, at in self._dark.items() if at > self._now}
         self._unanswered = {a: self._unanswered[a] for a, _ in self._dark if a in self._unanswered}
         self._scouted = {a: at for a, at in self._scouted.items() if at > self._now}
-        self._scouting = {a: at for a, at in self._scouting.items() if at + DARK_S > self._now}
+        self._scouting = {a: at for a, at in self._scouting.items() if at + 2 * DARK_S > self._now}
+        self._unheard = {a: self._unheard[a] for a in self._scouting if a in self._unheard}
         busy = {toward(each.flow) for sent in self._sent.values() for each in sent}
         self._furthest = {prefix: self._furthest[prefix] for prefix in busy & self._furthest.keys()}
 
@@ -177,8 +199,7 @@ class Discovery:
         return 1 if is_dear else self._most(flow, last and last[0])
 
     def _is_dark(self, flow: Flow, last: _Last) -> bool:
-        vantages = self._unanswered.get(flow.target, ())
-        if flow.vantage not in vantages and len(vantages) < DARK_VANTAGES:
+        if not _speak_for(self._unanswered.get(flow.target, ()), flow):
             return False
         return self._dark.get(_stretch(flow, last), 0.0) > self._now
 
@@ -209,6 +230,10 @@ class Discovery:
         ):
             return True
         return expired_from(flow, hop)
+
+
+def _speak_for(unanswered: Collection[int], flow: Flow) -> bool:
+    return flow.vantage in unanswered or len(unanswered) >= DARK_VANTAGES
 
 
 def _stretch(flow: Flow, last: _Last) -> tuple[Address, Address | int]:
