@@ -19,7 +19,7 @@ A second independent test gave each prefix an origin of its own, and drew 2,077 
 
 Charging all of an origin's hosts to one account needs no probe, but would take hours for 200,000 that answer.
 
-The first errors are still free, which is why the warm round used its whole budget. So are the Port Unreachables of an origin with fewer than four, and of a target that has no other address. That test overran a router of 20 a second so, at peaks of 57 and 48. This is open.
+That left the Port Unreachables of [small origins and /128 targets](small-origins-answers-were-free.md) free.
 
 ## Test
 `tests/budget/test_gateways.py`. Without the charge, its three routers drop 257 to 1,634.

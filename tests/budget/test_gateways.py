@@ -1,5 +1,7 @@
 """A last hop whose Unreachables each come from another address, on its target's own LAN."""
 
+from unittest.mock import Mock
+
 import pytest
 
 from hopfleet.core.probes import Method, Outcome, Result
@@ -15,16 +17,27 @@ from tests.budget.test_guesses import play
 from tests.budget.test_overruns import all_listed, overrun, tally
 from tests.support.known import known_issue
 
-GATEWAY = b"\xfe" * 8
+GATEWAY, FOUR = b"\xfe" * 8, "a|b|c|d"
 
 
 @pytest.mark.parametrize(
-    ("fate", "origins"),
-    [(Fate.ANSWERS, 1), (Fate.UNREACHABLE, 1), (Fate.LATE_UNREACHABLE, 1), (Fate.UNREACHABLE, 200)],
+    ("fate", "origins", "free_bits", "ways"),
+    [
+        (Fate.ANSWERS, 1, 16, FOUR),
+        (Fate.UNREACHABLE, 1, 16, FOUR),
+        (Fate.LATE_UNREACHABLE, 1, 16, FOUR),
+        (Fate.UNREACHABLE, 200, 16, FOUR),
+        (Fate.ANSWERS, 1_000, 16, FOUR),
+        (Fate.ANSWERS, 200, 0, "a|b|c|d agg"),
+        pytest.param(
+            Fate.ANSWERS, 200, 0, FOUR, marks=known_issue("A router that holds many /128 targets")
+        ),
+    ],
 )
-def test_they_are_charged_to_it(tmp_path, monkeypatch, fate, origins):
-    drawing = all_listed(Drawing(4).sites("core a|b|c|d edge", origins, 2_000 // origins, [fate]))
-    network = drawing.set("core a b c d", rate=1_000, burst=100).set("edge", echoes=True).network()
+def test_they_are_charged_to_it(tmp_path, monkeypatch, fate, origins, free_bits, ways):
+    drawing = all_listed(Drawing(4).sites(f"core {ways} edge", origins, 2_000 // origins, [fate]))
+    drawing.set(f"core {ways.replace('|', ' ')}", rate=1_000, burst=100)
+    network = drawing.set("edge", echoes=True).network()
     [edge] = drawing.routers("edge")
 
     class Gateway(routers.Routers):
@@ -43,15 +56,17 @@ def test_they_are_charged_to_it(tmp_path, monkeypatch, fate, origins):
     own = {network.target(n) for n in range(2_000)}
     site = {target[:4] for target in own}
     monkeypatch.setattr(run, "Routers", Gateway)
-    played = play(network, network.job(), tmp_path, limit_s=60 if origins == 1 else 15)
+    (job := network.job()).targets.free_bits[:] = free_bits
+    played = play(network, job, tmp_path, limit_s=60 if origins == 1 else 15)
     assert tally(drawing, played, "edge")["requests"] > 300
     assert not overrun(drawing, played)
 
 
-@known_issue("A router that holds small origins' targets")
 def test_the_only_answer_from_an_origin_is_charged_too():
     job = Drawing().sites("core edge", 1, 1).network().job()
     target = bytes(job.targets.address[0])
     answer = Result(0, Method.UDP, target, 0, 9, Outcome.UNREACHABLE, target)
-    gateways = Gateways(None, Outlook(job, Gauges(3)), job.targets)
+    gateways = Gateways(
+        Mock(**{"tasks.spawn": lambda sample: sample.close()}), Outlook(job, Gauges(3)), job.targets
+    )
     assert gateways.behind(Flow(0, Method.UDP, target, 0, 0), answer)

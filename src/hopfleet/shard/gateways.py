@@ -3,7 +3,7 @@
 A router may hold the target's address in each prefix that it serves, or refuse from its address on
 each LAN. No two such errors have one sender. So a sample of an origin's is followed by a probe
 that expires at the same hop, and the others are charged as those turned out. A router may serve
-many small origins, so the refusals of one without a sample are charged as the latest others' were.
+many small origins, so the errors of one without a sample are charged as the latest others' were.
 """
 
 from collections import Counter, defaultdict, deque
@@ -30,7 +30,8 @@ class Gateways:
         self._found: defaultdict[bytes, deque[Address | None]] = defaultdict(
             lambda: deque(maxlen=KEPT_SAMPLES)
         )
-        self._firsts: deque[Address | None] = deque(maxlen=KEPT_SAMPLES)  # of origins' refusals
+        # Of each origin: for refusals, and for the targets' own errors.
+        self._firsts = [deque[Address | None](maxlen=KEPT_SAMPLES) for _ in range(2)]
         self._sampled: set[int] = set()  # prefixes
 
     def behind(self, flow: Flow, error: Result) -> Address | None:
@@ -44,34 +45,35 @@ class Gateways:
         self._errors[kind := self._outlook.origin(flow) + bytes([is_host])] += 1
         count = self._errors[kind]
         is_due = not count % (FIRST_STEP if count <= FIRST_STEP * KEPT_SAMPLES else LATER_STEP)
-        is_due |= count == 1 and not is_host
+        is_due |= count == 1
         if is_due and flow.purpose is not None and flow.prefix not in self._sampled:
             self._sampled.add(flow.prefix)
             self._prober.tasks.spawn(self._sample(kind, flow, error))
         if found := self._found.get(kind):
             return found[count % len(found)]
-        if is_host:
-            return None
-        self._firsts.rotate()
-        return self._firsts[0] if self._firsts else shadow(b"gateway", 0)
+        (firsts := self._firsts[is_host]).rotate()
+        return firsts[0] if firsts else shadow(b"gateway", 0)
 
     async def _sample(self, kind: bytes, flow: Flow, error: Result) -> None:
         own = replace(flow, results={}, purpose=Purpose.LINK, rank=SAMPLE_RANK)
-        hops = [distance(error)]
-        if error.responder != flow.target:
-            hops.append(hops[0] - 1)  # it may have lowered the hop limit before it refused
+        is_host, hop = error.responder == flow.target, distance(error)
+        if not is_host:  # it may have lowered the hop limit before it refused
+            router = await self._expire(own, hop) or await self._expire(own, hop - 1)
         elif self._targets.free_bits[flow.prefix]:
             own.target = flow.target[:15] + bytes([flow.target[15] ^ self._other(flow.prefix)])
-        else:
-            return
-        router = None
-        for asked in [self._prober.probe(own, hop, (), ("gateway",)) for hop in hops if hop]:
-            if (result := await asked) and result.outcome is Outcome.TIME_EXCEEDED:
-                router = self._outlook.spender(own, result)
-                break
-        if kind not in self._found and error.responder != flow.target:
-            self._firsts.append(router)
+            router = await self._expire(own, hop)
+        else:  # nothing can expire there, so all that lie right behind one router count as one
+            await self._expire(own, hop - 1)
+            before = self._outlook.last_before(own, hop)
+            router = shadow(before[0] if before else kind, 0)
+        if kind not in self._found:
+            self._firsts[is_host].append(router)
         self._found[kind].append(router)
+
+    async def _expire(self, flow: Flow, hop: int) -> Address | None:
+        result = await self._prober.probe(flow, hop, (), ("gateway",)) if hop > 0 else None
+        is_hop = result and result.outcome is Outcome.TIME_EXCEEDED
+        return self._outlook.spender(flow, result) if result and is_hop else None
 
     def _other(self, prefix: int) -> int:
         """The bits to change for another address. ::1 must not become the routers' anycast."""
