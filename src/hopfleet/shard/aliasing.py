@@ -37,8 +37,11 @@ class Aliasing:
         # A tight router may be listed only by an address that no trace meets, such as its loopback.
         usual = job.settings.budget.rate
         self._tight = [it.addresses[0] for it in job.inventory if it.budget.rate < usual]
+        self._keeper: int | None = None  # whom the next two are for
         self._located: Counter[Address] = Counter()  # addresses of each listed router
+        self._unmet: list[Address] = []  # of the tight ones
         self._unlocated: deque[tuple[Address, int]] = deque()  # and a landmark
+        self._unanswered: set[tuple[Address, int]] = set()  # which a new keeper need not ask again
         self._locating = 0
         self._seen_by: dict[Address, int] = {}
         self._resolver = Resolver(prober.tasks, self, self._emit)
@@ -54,15 +57,17 @@ class Aliasing:
         return self.stopped or (self._resolver.idle and not self._locating)
 
     def follow(self, advice: Advice) -> None:
+        if advice.keeper != self._keeper:  # it knows no places, and tells all sightings again
+            self._keeper, self._located, self._unmet = advice.keeper, Counter(), [*self._tight]
         # What a shard knows before any agent has come, its predecessor has met and asked.
         for address, _ in advice.sightings if self._prober.lessor.alive else ():
             if router := self._listed.get(address):
                 self._located[router] += 1
             if is_identity(address) and not (router and self._located[router] > LISTED_LOCATED):
-                self._unlocated += [(address, landmark) for landmark in range(LANDMARKS)]
-        while self._tight and self._unlocated:
-            if is_identity(address := self._tight.pop()) and not self._located[address]:
-                self._unlocated += [(address, landmark) for landmark in range(LANDMARKS)]
+                self._locate_later(address)
+        while self._unmet and advice.sightings and self._prober.lessor.alive:
+            if is_identity(address := self._unmet.pop()) and not self._located[address]:
+                self._locate_later(address)
         for _ in range(min(len(self._unlocated), MOST_ECHOES - self._locating)):
             self._locating += 1
             self._prober.tasks.spawn(self._locate())
@@ -73,6 +78,12 @@ class Aliasing:
         for address, identity in advice.identities.items():
             if address != identity:
                 self._resolver.hint(address, identity)
+
+    def _locate_later(self, address: Address) -> None:
+        for echo in ((address, landmark) for landmark in range(LANDMARKS)):
+            if echo not in self._unanswered:
+                self._unanswered.add(echo)
+                self._unlocated.append(echo)
 
     def sleep(self, seconds: float) -> Future[None]:
         return self._prober.sleep(seconds)
@@ -107,9 +118,13 @@ class Aliasing:
         while self._unlocated and not self.stopped:
             address, landmark = self._unlocated.popleft()
             vantage = await self._vantage_of(landmark)
-            if not self._prober.lessor.is_alive(vantage):
-                continue
-            echo = await self._probe(Method.ICMP, address, vantage, MAX_HOP_LIMIT, LANDMARK_RANK)
+            echo = None
+            if self._prober.lessor.is_alive(vantage):
+                echo = await self._probe(
+                    Method.ICMP, address, vantage, MAX_HOP_LIMIT, LANDMARK_RANK
+                )
+            if not echo or echo.outcome is Outcome.REACHED:
+                self._unanswered.discard((address, landmark))
             if echo and echo.outcome is Outcome.REACHED:
                 back = echo.rtt_ms / 2000, echo.reply_hop_limit, 0
                 self._prober.booker.answers.append((ECHOED, address, landmark, False, *back))
