@@ -38,6 +38,21 @@ An independent test drew 150 unlisted last hops at one site. On real processes t
 
 By their packets, the first two are many routers. Only a rate for all unproved addresses of the network would bound them, and 50 a second would not end a full-size round.
 
+### A later attempt
+
+Narrowly seen addresses followed the earliest one in their place, so a mute hub lay in 12 to 19 vicinities. Following the most widely seen one instead put more of its replies in one, but did not lower the peaks:
+
+| hub | before | with it |
+|---|--:|--:|
+| 60 egresses | 175 | 158 |
+| 60 ingresses | 163 | 162 |
+| 150 egresses | 117 | 195 |
+
+It was not kept. The overruns begin in the first seconds, when each address has been heard by one or two vantages, and so looks as any new router does. A cure must hold the first replies of all new addresses to one router's rate: hours for each million replies.
+The same holds for the last hop with 80 ways in, whose packets are those of 80 last hops. Where under 500 interfaces have answered, the hop limits' accounts hold both.
+
+The site of 150 last hops beside a tight listed one cannot be freed either. Its packets are those of that router with 149 unlisted ingresses, and counters may be one for each line card. Most of its replies are proofs and searches, so a planner that saw a vicinity's load might halve its time. That was not built.
+
 ## Rounds of that day
 
 No listed router dropped a reply in the first 130 to 250 s of `rough` 720101 to 720106. Unlisted tight ones dropped 39 to 384. No whole panel has run.

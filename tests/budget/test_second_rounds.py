@@ -41,7 +41,7 @@ def drops_at_a_frail_router(tmp_path, seed=0):
     return tally(drawing, two_rounds(tmp_path, drawn(), drawing, limit_s=300), "crawler")["drops"]
 
 
-@pytest.mark.parametrize("seed", [0, 3, 4, 5, 6, 7])
+@pytest.mark.parametrize("seed", [0, *range(3, 23)])
 def test_a_frail_router_that_the_last_map_has_met_drops_nothing(tmp_path, seed):
     assert not drops_at_a_frail_router(tmp_path, seed)
 

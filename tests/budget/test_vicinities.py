@@ -36,6 +36,18 @@ def test_a_tight_one_that_is_listed_by_one_address(tmp_path):
     assert not overrun(drawing, run)
 
 
+def test_a_tight_one_without_echoes_is_spared_once_vantages_have_placed_it(tmp_path):
+    drawing = hub(rate=40, echoes=False, port_reply=PortReply.NONE)
+    network = scattered(drawing.network())
+    inventory = tuple(
+        structs.replace(it, addresses=it.addresses[:8]) if it.budget.rate == 40 else it
+        for it in network.job().inventory
+    )
+    run = play(network, replace(network.job(), inventory=inventory), tmp_path, limit_s=45)
+    assert tally(drawing, run, "hub")["requests"] > 300
+    assert tally(drawing, run, "hub")["last_overrun_s"] < 20  # its addresses show from 10 s on
+
+
 @known_issue("A last hop whose replies return by many ways")
 def test_an_unlisted_last_hop_whose_echoes_come_back_by_chains_of_five_lengths(tmp_path):
     drawing = Drawing(12, seed=1)

@@ -6,7 +6,7 @@ balancer lie in one place too. They get shares of their own once their links hav
 
 from array import array
 from collections import Counter
-from collections.abc import Iterable, Iterator, KeysView, Mapping
+from collections.abc import Container, Iterable, Iterator, KeysView, Mapping
 from functools import cache
 from itertools import islice
 from typing import NamedTuple
@@ -50,18 +50,23 @@ class Standing(NamedTuple):
 
 
 class Hosts:
-    """`hosts` are the last round's, or an earlier keeper's."""
+    """`hosts` are the last round's, or an earlier keeper's. `tight` are the addresses of listed
+    routers below the default rate."""
 
     def __init__(
-        self, identities: Identities, vantages: int, hosts: Mapping[Address, Address]
+        self,
+        identities: Identities,
+        vantages: int,
+        hosts: Mapping[Address, Address],
+        tight: Container[Address] = (),
     ) -> None:
-        self._identities, self._hosts = identities, dict(hosts)
+        self._identities, self._hosts, self._tight = identities, dict(hosts), tight
         self._positions, self._steps = Positions(vantages), Steps()
         self._sure = min(SURE_VANTAGES, vantages)
         self._vicinities = Vicinities(self._positions, self._steps, self._sure)
         self._columns: dict[Address, int] = {}
         self._addresses: list[Address] = []
-        self._listed = array("q")  # columns
+        self._listed, self._tight_listed = array("q"), array("q")  # columns
         # By column: its replies, those at which it is due, its identity's at the last look, and
         # the hop limits that its errors start with.
         self._counts = np.zeros((4, 0), np.int64)
@@ -75,6 +80,8 @@ class Hosts:
                 self._columns[address] = len(self._addresses)
                 if self._identities.is_listed(address):
                     self._listed.append(len(self._addresses))
+                if address in self._tight:
+                    self._tight_listed.append(len(self._addresses))
                 self._addresses.append(address)
         if len(self._addresses) > self._counts.shape[1]:
             self._counts = np.pad(self._counts, ((0, 0), (0, len(self._addresses))))
@@ -190,14 +197,21 @@ class Hosts:
         is_mute_egress = not position.is_echoed and identities.may_be_egresses(identity)
         first = self._vicinities.place(columns, position, near, is_mute_egress)
         kind = is_whole, is_lodger, is_adrift, self._addresses[first]
-        beside = () if is_whole else self._listed_beside(identity, position)
+        beside = () if is_whole else self._listed_beside(identity, position, near)
         return host, Standing(position.seen_by, is_located, is_settled, *kind, beside)
 
-    def _listed_beside(self, identity: Address, position: Position) -> tuple[Address, ...]:
-        if not position.is_echoed:
+    def _listed_beside(
+        self, identity: Address, position: Position, near: Columns
+    ) -> tuple[Address, ...]:
+        """Without Echoes, most addresses seem to lie beside some router. Only tight ones count."""
+        identities, positions = self._identities, self._positions
+        if position.is_echoed:
+            there = positions.echoing_alike(position, np.array(self._listed))
+        elif self._tight_listed:
+            there = near[np.isin(near, self._tight_listed)]
+            there = there[~positions.are_echoed(there) & (positions.votes(position, there) > 0)]
+        else:
             return ()
-        identities = self._identities
-        there = self._positions.echoing_alike(position, np.array(self._listed))
         names = dict.fromkeys(identities.name_of(self._addresses[each]) for each in there)
         alike = (each for each in names if identities.are_alike(identity, each))
         return tuple(each for each in alike if not identities.are_apart(identity, each))

@@ -295,12 +295,15 @@ class Routers(dict[Address, Interface]):
         name, beside = router.standing.vicinity, list(router.standing.beside)
         if not router.is_located and router.replies < LEAST_REVIEW_STEP:  # its Echoes are still out
             router.allowance_s *= self._tightness
-            tight = self._tight_in.get(block := router.identity[:BLOCK_BYTES], ())
-            if heard := [each for each in tight if each in self and self[each].router.replies]:
-                name, beside = block, heard
+            tight = self._tight_in.get(router.identity[:BLOCK_BYTES], ())
+            beside += [each for each in tight if each in self and self[each].router.replies]
+        listed = [(self._beside_s(each), each) for each in beside if each in self._budgets]
+        first_s, tightest = max(listed, default=(0.0, b""))
+        if tightest and self._budgets[tightest].rate < self.usual.budget.rate:
+            name = tightest  # one account for all that may be it, wherever else they seem to lie
         _leave_vicinity(router)
         if name and not is_whole:
-            self._enter_vicinity(router, name, self._beside_s(beside))
+            self._enter_vicinity(router, name, max(first_s, self.usual.slot_s))
 
     def _enter_vicinity(self, router: Router, name: bytes, first_s: float) -> None:
         vicinity = router.vicinity = self._vicinities[name, first_s]
@@ -311,13 +314,10 @@ class Routers(dict[Address, Interface]):
             vicinity.owe(min(router.replies, LEAST_REVIEW_STEP) * vicinity.slot_s, self.now)
         router.counted = router.replies
 
-    def _beside_s(self, listed: Iterable[Address]) -> float:
-        """The slot of addresses that the inventory may lack for any of these routers."""
-        slots = [
-            pace(self._budgets[it], self._share).slot_s for it in listed if it in self._budgets
-        ]
-        most_s = self.usual.slot_s / LEAST_HOST_PART
-        return max(self.usual.slot_s, min(max(slots, default=0) / UNLISTED_PART, most_s))
+    def _beside_s(self, listed: Address) -> float:
+        """The slot of the addresses that the inventory may lack for this router."""
+        slot_s = pace(self._budgets[listed], self._share).slot_s
+        return min(slot_s / UNLISTED_PART, self.usual.slot_s / LEAST_HOST_PART)
 
     def learned(self, rate: float) -> Pace:
         burst = min(LEARNED_BURST + int(rate * LEARNED_BURST_S), self.usual.budget.burst)

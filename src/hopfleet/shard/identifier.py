@@ -59,7 +59,9 @@ class Identifier:
         self.first = self._identities.settle() | _without_gains(_led_by_listed(saved, job), job)
         hosts = {self.first.get(piece, piece): host for piece, host in hosts.items()} | saved_hosts
         self.first_hosts = {piece: host for piece, host in hosts.items() if host != piece}
-        self._make_hosts = partial(Hosts, self._identities, len(job.vantages))
+        usual = job.settings.budget.rate
+        tight = {a for each in job.inventory if each.budget.rate < usual for a in each.addresses}
+        self._make_hosts = partial(Hosts, self._identities, len(job.vantages), tight=tight)
         self._hosts = self._make_hosts(self.first_hosts)
 
     def inherit(self, job: Job, saved: Ties, saved_hosts: Ties) -> Ties:
