@@ -3,13 +3,13 @@
 import pytest
 
 from hopfleet.core.job import Settings
-from hopfleet.core.probes import Outcome
+from hopfleet.core.probes import ADDRESS_UNREACHABLE, Outcome
 from hopfleet.lab.emulator import routers
 from hopfleet.lab.emulator.drawing import Drawing
-from hopfleet.lab.emulator.tables import Fate
+from hopfleet.lab.emulator.tables import Fate, Hashed, Quirk
 from hopfleet.lab.simulator import run, simulate
 from tests.budget import test_places
-from tests.budget.test_overruns import overrun
+from tests.budget.test_overruns import all_listed, overrun
 from tests.support.known import known_issue
 
 COPIER_HOP = 6
@@ -106,3 +106,25 @@ def test_one_with_a_small_burst_holds_one_probe_at_a_time(tmp_path, monkeypatch)
     fates = [Fate.LATE_UNREACHABLE]
     drawing = test_places.beside_others("core x tight", 2, 8, fates, rate=20, burst=2)
     assert not overrun(drawing, test_places.play(tmp_path, drawing, "x"))
+
+
+class RefusingLate(routers.Routers):
+    def draft(self, *probe):
+        answer = super().draft(*probe)
+        if answer and answer.code == ADDRESS_UNREACHABLE and answer.rtt_s < routers.LATE_S:
+            answer.rtt_s += routers.LATE_S
+        return answer
+
+
+class DiscoveringUnused(Discovering, RefusingLate):
+    """Also the unused addresses beside a target that answers."""
+
+
+@pytest.mark.parametrize("fate", [Fate.LATE_UNREACHABLE, Fate.ANSWERS])
+def test_repeats_reach_it_by_a_per_packet_balancers_shorter_branch(play, fate):
+    drawing = Drawing(4).sites("core lb# m# join# edge#", 3, 2, [fate])
+    for n in range(3):
+        drawing.link(f"lb{n} x{n} y{n} z{n} join{n}")
+    drawing.set("lb#", hashed=Hashed.PACKET).set("edge#", quirks=Quirk.REFUSES_UNUSED)
+    played = play(DiscoveringUnused, all_listed(drawing))
+    assert played.finished and not overrun(drawing, played)

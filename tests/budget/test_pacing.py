@@ -8,7 +8,7 @@ from itertools import accumulate
 import pytest
 
 from hopfleet.budget import pace as pacing
-from hopfleet.budget.pace import LEAST_ROOM, BESIDE_PART, TIMING_SPREAD_S, pace, slot_rate
+from hopfleet.budget.pace import BESIDE_PART, LEAST_ROOM, TIMING_SPREAD_S, pace, slot_rate
 from hopfleet.budget.routers import Routers
 from hopfleet.core.job import Budget, Job, Settings
 from hopfleet.lab.emulator.buckets import Bucket

@@ -126,3 +126,22 @@ def test_a_filtered_scouts_silence_speaks_only_for_its_own_vantage():
         discovery.take_silence(scout)
         freed.append(len(discovery.tick(0.1)))
     assert freed == [1] * (DARK_VANTAGES - 1) + [13]
+
+
+@pytest.mark.parametrize(
+    "has_wavered",
+    [True, pytest.param(False, marks=known_issue("A per-packet balancer before a dead address"))],
+)
+def test_a_silence_keeps_its_place_though_another_packet_took_a_longer_way(has_wavered):
+    discovery, requests = Discovery(OUTLOOK), [Request() for _ in range(4)]
+    flow = Flow(0, Method.UDP, TARGET, 0, prefix=0)
+    for request, hop in zip(requests, (8, 9, 11, 12), strict=True):
+        request.flow, request.hop_limit, request.step = flow, hop, "span"
+        request.flags, request.footprint, request.slot = 0, (), 0.0
+    assert [discovery.holds(each) for each in requests] == [False] * 3 + [True]
+    if has_wavered:
+        discovery.take_wavering(flow)
+    for each in requests[:2]:
+        each.done, each.value = True, Result(0, Method.UDP, TARGET, 0, 8, Outcome.UNANSWERED)
+    discovery.take_hop(flow, 10)
+    assert not discovery.tick(0.1)

@@ -15,8 +15,9 @@ from typing import TypeAlias
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import ALIAS, LATE_S
-from hopfleet.core.findings import NO_PREFIX
+from hopfleet.core.findings import NO_PREFIX, RECHECK
 from hopfleet.core.probes import MAX_HOP_LIMIT, Result
+from hopfleet.planner import constants
 from hopfleet.planner.probing import Flow
 from hopfleet.shard.outlook import SURE, Outlook
 from hopfleet.shard.requests import Request, expired_from, toward
@@ -25,11 +26,12 @@ DISCOVERY_S = 3.0  # RFC 4861
 # Of the burst: at first, and once a bunch has been seen.
 FIRST_PART, HELD_PART = 0.3, 0.2
 UNEVEN_HOPS = 2  # by which another flow's way may be shorter
+STRAY_HOPS = 4  # likewise for another packet's, unless its vantage has been refused as near
 LOOK_S = 0.09  # between two looks for places that silences have left
 DARK_VANTAGES = 9  # whose silences speak for all, since the last hop may filter a few
 DARK_S = 5.0  # for which a silence counts
 
-_UNLISTED = b"unlisted"
+_UNLISTED, _REPEATS = b"unlisted", ("prove", RECHECK)
 _Last: TypeAlias = (
     tuple[Address, int] | None
 )  # the router before a probe's hop, and the hops between
@@ -39,6 +41,7 @@ class Discovery:
     def __init__(self, outlook: Outlook) -> None:
         self._outlook, self._part = outlook, FIRST_PART
         self._needed: set[int] = set()  # prefixes, where that has shown
+        self._uneven: set[tuple[bytes, int]] = set()  # where a flow has taken several ways
         # By address, and the router or vantage past which nothing was held: until when that counts.
         self._dark: dict[tuple[Address, Address | int], float] = {}
         self._unanswered: dict[Address, set[int]] = {}  # the vantages of those
@@ -62,6 +65,8 @@ class Discovery:
         if most == math.inf or request in (sent := self._held_at(lane := self._lane(request))):
             return False
         request.lane = lane
+        if flow.prefix in self._needed and request.step in _REPEATS:  # or it would seem lost
+            request.wait_s = max(request.wait_s, constants.DISCOVERY_S)
         if is_full := len(sent) >= most:
             self._waiting.setdefault(lane, deque()).append(request)
             self._furthest.setdefault(toward(flow), {})
@@ -136,6 +141,10 @@ class Discovery:
             for key, hops in filter(None, [(flow.vantage, hop), (_key(flow), hop), last]):
                 furthest[key] = max(furthest.get(key, 0), hops)
 
+    def take_wavering(self, flow: Flow) -> None:
+        """Two routers have answered one of its hops."""
+        self._uneven.add(self._way(flow))
+
     def _lane(self, request: Request) -> bytes:
         """Names the probes that one router may hold together. A live trace goes hop by hop, so its
         silences after one router need not hold up the traces that are at another. Unlisted
@@ -191,7 +200,7 @@ class Discovery:
         flow, is_dear = request.flow, self._outlook.dear_refuser(request)
         is_open = not (is_dear or toward(flow) in self._needed)
         named = sum([chance for a, chance in request.footprint if a and a != flow.target])
-        if request.flags & ALIAS or (is_open and named >= SURE):
+        if request.flags & ALIAS or (is_open and named >= SURE and not self._may_stray(request)):
             return math.inf
         last = self._last_before(request)
         if (is_open and self._is_dark(flow, last)) or self._falls_short(request, last):
@@ -221,8 +230,22 @@ class Discovery:
     def _last_before(self, request: Request) -> _Last:
         return self._outlook.last_before(request.flow, request.hop_limit)
 
+    def _may_stray(self, request: Request) -> bool:
+        """Behind a per-packet balancer, a probe can take a shorter way than its flow has shown.
+        Repeats come many at a time, so they are not trusted even before such a balancer shows."""
+        flow = request.flow
+        if flow.prefix in self._needed and request.step in _REPEATS:
+            return True
+        return bool(self._uneven) and flow.prefix != NO_PREFIX and self._way(flow) in self._uneven
+
+    def _way(self, flow: Flow) -> tuple[bytes, int]:
+        return self._outlook.origin(flow), flow.vantage
+
     def _falls_short(self, request: Request, last: _Last) -> bool:
         flow, hop = request.flow, request.hop_limit
+        if self._may_stray(request):
+            reached = self._furthest.get(toward(flow), {}).get(flow.vantage, 0)
+            return hop <= reached - STRAY_HOPS and not self._outlook.refuser_of(request)
         if (furthest := self._furthest.get(toward(flow))) and (
             hop <= furthest.get(flow.vantage, 0) - UNEVEN_HOPS
             or hop <= furthest.get(_key(flow), 0)

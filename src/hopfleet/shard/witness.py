@@ -98,6 +98,8 @@ class Witness:
         if router and is_hop and not request.flags & ALIAS:
             self._outlook.take_hop(flow, result)
             self._discovery.take_hop(flow, request.hop_limit)
+            if twin and twin.responder not in (None, result.responder):
+                self._discovery.take_wavering(flow)
             if self._shadows.is_before_host(flow, request.hop_limit):
                 self._take_last_hop(flow, router)
 
