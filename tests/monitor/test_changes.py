@@ -53,6 +53,15 @@ FAILURES = {
         "p B",
     ),
     "toward one origin": (lambda: backbone().widen("C e0", 2), "C e0"),
+    "to one of two last hops": (
+        lambda: (
+            Drawing()
+            .sites("core e# a#|b# lan#", 2, 2)
+            .set("lan#", silent=1)
+            .set("a# b#", inventory=True)
+        ),
+        "e0 b0",
+    ),
     "amid loss": (lambda: backbone(loss=0.05).widen("A B", 2), "A B"),
 }
 

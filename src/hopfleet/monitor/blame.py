@@ -106,7 +106,7 @@ class Blame:
         if not loss.is_cut:
             await self._prober.until(loss.first_seen + NARROW_S * (not is_transit))
             is_bypassed = loss.is_bypassed or loss.ends_a_bypass
-            if loss.may_be_crossed or is_bypassed or not is_transit:
+            if loss.may_be_crossed or is_bypassed or not (is_transit or loss.has_lost_a_twin):
                 return is_bypassed and not loss.may_be_crossed
             await self._try_directly(loss)  # all its origins may have moved
             return not loss.answers_across

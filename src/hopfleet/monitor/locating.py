@@ -97,6 +97,16 @@ class Loss:
         )
 
     @property
+    def has_lost_a_twin(self) -> bool:
+        """It led to a last hop, and a flow now ends at another, right after its near router."""
+        beyond, beside = (self.wires.after(end) for end in (self.far, self.near))
+        return any(
+            it.ids.get(it.top) in it.listed.keys() & beside and it.passes(self.near)
+            for it in self.courses
+            if self.far in it.listed and it.listed.keys().isdisjoint(beyond)
+        )
+
+    @property
     def may_be_crossed(self) -> bool:
         """Its far router still answers, after what may be its near one. Another address of the far
         one shows another link, unless both are of egresses."""
