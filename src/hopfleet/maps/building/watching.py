@@ -10,7 +10,7 @@ import numpy as np
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Ending
-from hopfleet.core.probes import LONG_LOOK, Outcome, Result, spread_ms
+from hopfleet.core.probes import LONG_LOOK, TIMINGS, Outcome, Result, spread_ms
 from hopfleet.maps import index as ix
 from hopfleet.maps.arcs import rows_at, rows_under
 from hopfleet.maps.arrays import NONE, Array, find, search
@@ -247,7 +247,14 @@ class _Trace:
         """Whether the reply's probe may have gone a shorter way than by the router at `top`, which
         did not send it, is no last hop of the prefix, and passes other probes on."""
         is_end = self._is_among(top, [self._ids[reply.responder]]) or self._is_last(top)
+        is_end = is_end or self._is_repeated(top, reply)
         return not is_end and bool(self._links.goes_on[self._routers[top]])
+
+    def _is_repeated(self, top: int, reply: Result) -> bool:
+        """Whether both have answered most of their repeats, which they could not on two ways."""
+        heard = Counter((each.hop_limit, each.responder) for each in self._seen)
+        ends = (top, self._trace.routers[top]), (top + 1, reply.responder)
+        return not self._is_fickle and all(2 * heard[each] > TIMINGS for each in ends)
 
     def _has_repeats(self) -> bool:
         named = list(filter(self._trace.names_router, self._trace.routers.values()))

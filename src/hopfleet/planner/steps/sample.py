@@ -138,12 +138,15 @@ class Sample:
         return trace
 
     async def _time(self, flow: Flow, trace: Trace) -> None:
-        """One reply may be late, so the monitor could tell no fall from it."""
-        hop = trace.arrival.hop_limit if trace.arrival else trace.top
-        spender = _spender(trace.arrival) if trace.arrival else trace.routers.get(hop)
-        for _ in range(TIMINGS - 1 if hop else 0):
+        """One reply may be late, so the monitor could tell no fall from it. The last router's
+        repeats also show that no packet gets to the target by a way round it."""
+        asks: dict[int, Address | None] = {trace.top: trace.routers[trace.top]} if trace.top else {}
+        if trace.arrival:
+            asks[trace.arrival.hop_limit] = _spender(trace.arrival)
+        for _ in range(TIMINGS - 1 if asks else 0):
             await self._prober.sleep(_TIMING_S)
-            await self._ask([flow], hop, [(spender, 1.0)], "timing")
+            for hop, spender in asks.items():
+                await self._ask([flow], hop, [(spender, 1.0)], "timing")
 
     async def _meet_target(self, first: Flow, trace: Trace) -> None:
         """A path ends before the target's own address. If that is a router's, the flows to the
