@@ -88,6 +88,8 @@ def test_a_silence_that_only_such_a_vantage_passes_is_unknown(play):
     leaving = Incident(50, Mishap.CRASH, "agent", 0, 3_600)
     result = play(drawn().set("up0", silent=True), "", leaving).check_promises()
     assert result.path() == "gw0 ? core hub far a0 b0 c0 edge0"
+    manifest = result.run.manifest
+    assert manifest.partial and manifest.missing.vantages == {"v000": "lost_paths"}
 
 
 def test_a_cancel_costs_a_path_only_the_silence_that_has_yet_to_last(tmp_path):

@@ -110,6 +110,8 @@ class Gaps:
             heard = await self._ask_again(other)
         elif heard:
             await self._bridge(silence)
+        if heard is None and silence.vantage not in prober.alive:
+            prober.forgo(self._flow(silence, Purpose.MAP))
         prober.note("gaps", *silence[:3], heard == [])
         prober.note("silences", *silence[:-1], None)
         if heard:  # its search may have stopped at the gap, or a watched trace may show it
