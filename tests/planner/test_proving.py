@@ -10,6 +10,7 @@ from hopfleet.core.probes import Method, Outcome
 from hopfleet.planner.probing import Flow
 from hopfleet.planner.tracing.proving import Proving
 from tests.support.instant import InstantProber, address
+from tests.support.known import known_issue
 
 TARGET = parse("2001:db8:f::1")
 
@@ -138,6 +139,22 @@ def test_a_route_change_between_the_two_hops_makes_no_link_up():
     bench = Bench(lambda _: next(paths))
     assert not bench.see(1, 2)
     assert not bench.proving.proven
+
+
+@known_issue("A route that flaps")
+def test_a_route_that_flaps_is_no_per_packet_balancer():
+    turns = itertools.count()
+    bench = Bench(lambda _: ("a b", "x y")[next(turns) // 12 % 2])
+    for vantage in range(8):
+        bench.see(1, 2, vantage)
+    assert bench.proving.proven == pairs("a b 0", "x y 0")
+
+
+@known_issue("Links behind heavy loss")
+def test_a_link_is_proved_though_a_quarter_of_the_packets_are_lost_each_way():
+    random = Random(0)
+    bench = Bench(lambda _: "a b" if random.random() < 0.75**2 else "* *")
+    assert any(bench.see(1, 2, vantage) for vantage in range(12))
 
 
 def test_the_target_is_no_end_of_a_doubted_pair():
