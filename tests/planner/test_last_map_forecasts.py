@@ -1,4 +1,4 @@
-"""A good forecast saves probes. A bad one may cost some, but no right answer and no overrun."""
+"""A bad forecast may cost probes, but no right answer and no overrun."""
 
 from collections import Counter
 from dataclasses import replace
@@ -39,11 +39,11 @@ def diamonds(sides="a#|b#|c#", vantages=3):
 
 
 @pytest.mark.parametrize("shards", [1, 3])
-def test_an_unchanged_network_needs_under_half_of_the_searches(tmp_path, shards):
+def test_an_unchanged_network_needs_hardly_more_searches(tmp_path, shards):
     cold = play(diamonds(), tmp_path / "cold", shards=shards)
     warm = play(diamonds(), tmp_path / "warm", cold, shards)
     assert is_whole(warm)
-    assert steps(warm)["search"] + steps(warm)["branch"] < steps(cold)["search"] / 2
+    assert steps(warm)["search"] + steps(warm)["branch"] < 1.2 * steps(cold)["search"]
     assert steps(warm)["prove"] > 0.8 * steps(cold)["prove"]
 
 
@@ -63,17 +63,14 @@ def test_a_new_side_of_a_diamond_and_a_wider_bundle_are_found(tmp_path):
     assert is_whole(play(wider, tmp_path / "warm", cold))
 
 
-def test_what_a_round_has_missed_is_found_within_a_rotation(tmp_path, monkeypatch):
+def test_what_a_round_has_missed_is_found_by_the_next(tmp_path, monkeypatch):
     drawing = Drawing().sites("core in out edge", targets=1).widen("in out", 16)
     with monkeypatch.context() as careless:
         careless.setattr(effort.Aim, "wave", lambda *_: 0)
         careless.setattr(constants, "AIMED_TRIES", 0)
         round = play(drawing, tmp_path / "0")
     assert round.score.links.recall.share < 0.8
-    for number in range(1, constants.ROTATION + 1):
-        if is_whole(round := play(drawing, tmp_path / str(number), round)):
-            break
-    assert is_whole(round)
+    assert is_whole(play(drawing, tmp_path / "1", round))
 
 
 def test_one_origin_that_moves_to_a_transit_of_equal_length_is_followed(tmp_path):

@@ -7,7 +7,8 @@ import pytest
 
 from hopfleet.core.job import Settings, Targets
 from hopfleet.lab.emulator import evolve
-from hopfleet.lab.emulator.tables import Source
+from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.lab.emulator.tables import Fate, Source
 from hopfleet.lab.simulator import simulate
 from hopfleet.maps.arrays import texts
 from hopfleet.maps.paths import routes
@@ -75,6 +76,19 @@ def test_a_branch_that_comes_or_goes_does_so_in_the_map(tmp_path, appears):
     assert ({"a c", "c d"} <= warm.check_promises().links()) == appears
     assert ({"a c", "c d"} <= cold.links()) != appears
     assert warm.score.paths.accuracy.share == 1
+
+
+def test_and_so_do_new_ones_that_one_pair_each_takes(tmp_path):
+    drawing = Drawing(1).sites("core a# b#|new# edge#", 30, 1, [Fate.DARK])
+    before = after = drawing.network()
+    edges = after.edges
+    edges["redundant"] = True
+    for link in edges["link"][np.isin(edges["far"], drawing.routers("new#"))]:
+        before = before.without_link(link)
+    cold = Round(before, before.job(), tmp_path / "cold", drawing.names)
+    assert not any("new" in link for link in cold.links())
+    warm = Round(after, after.job(), tmp_path / "warm", previous_map=cold.run.map_dir)
+    assert warm.score.links.recall.share == 1
 
 
 def test_no_path_keeps_a_vanished_link_into_a_loopback(tmp_path):

@@ -40,10 +40,6 @@ class LastTree:
             self._held += any(k.arc is link.arc or k.arc in link.arc.twins for k in links)
             self.trust = min(self._held / (self._tried + 1), MOST_TRUST)
 
-    def had(self, arc: Arc) -> bool:
-        fars = {far.address for far in arc.interfaces}
-        return not all(fars.isdisjoint(old.fars) for old in self._steps.get(arc.near, ()))
-
     def lacking(self, node: Node, arcs: Iterable[Arc]) -> list[OldArc]:
         """The steps that it had beside these, where it had a fork."""
         if len(olds := self._steps.get(node, ())) < 2:

@@ -22,8 +22,6 @@ CARE = 3  # times the MDA's flows where routers have room, as vantages' ways are
 async def turn_back(tracer: Tracer, tree: Tree, prefix: int) -> None:
     """`prefix` is a member of the tree, and loops."""
     loop = _Loop(tracer, tree, prefix)
-    if _is_known(tracer, _ways_in(tree)) and not await loop.glance():
-        return
     await loop.search()
     await tracer.tasks.gather(
         loop.search_along(arc.links[0].near, {*arc.interfaces}, key)  # an arc lasts until a wait
@@ -38,14 +36,6 @@ def _ways_in(tree: Tree) -> list[Arc]:
     return [arc for arc in arcs if tree.ends_at(arc.far) and not arc.between]
 
 
-def _is_known(tracer: Tracer, ways_in: list[Arc]) -> bool:
-    """Whether the last round searched them, and this one has proved a way back from each."""
-    last, onward = tracer.last_graph, tracer.proving.links.fars
-    if not (last and ways_in and all(map(last.has_searched, ways_in))):
-        return False
-    return all(onward.get(far.address) for arc in ways_in for far in arc.interfaces)
-
-
 class _Loop:
     def __init__(self, tracer: Tracer, tree: Tree, prefix: int) -> None:
         self._tracer, self._tree, self._prefix = tracer, tree, prefix
@@ -55,11 +45,6 @@ class _Loop:
         self._has_found = False
         vantages = [vantage for [(vantage, _)] in (tree.base or tree).ingresses.values()]
         self._turns = cycle(tracer.random.sample(vantages, len(vantages)))
-
-    async def glance(self) -> bool:
-        """Whether a few flows show a new link."""
-        await self._tracer.tasks.gather(map(self._send, islice(self._turns, constants.FLOW_TRIES)))
-        return self._has_found
 
     async def search(self) -> None:
         """From all vantages in turn, since the tree may lack a way in."""

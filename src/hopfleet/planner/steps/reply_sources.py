@@ -17,7 +17,6 @@ from hopfleet.planner.tracing.tracer import Tracer
 # Vantages that meet any router, and one with reply sources however few prefixes lie behind it.
 FIRST_VIEWERS, FEWEST_VIEWERS = 12, 24
 WAVES = 2, 12, 36  # of flows, since a balancer may lead them past the router
-SAME_VIEWER = 6  # flows, which seldom all take one of two links
 _VIEWED, _PAIRED = 1 << 32, 1 << 33  # in the keys of searches
 
 
@@ -67,22 +66,11 @@ async def _view(tracer: Tracer, tree: Tree, link: Link, most: int) -> None:
     """No link leads on from a last hop's reply sources. So in a small fleet only many flows
     from each vantage tell them from the branches of a balancer."""
     tree.refresh()
-    lacks_reply_source = tracer.last_graph and tracer.last_graph.lacks_reply_source(link.far)
-    if lacks_reply_source and (
-        len(link.arc.interfaces) == 1 or not tracer.claim(link.far.node.key, _VIEWED)
-    ):
-        return
     node, places = link.far.node, tree.places(link.near.node)
     insists = len(tracer.graph.vantages) <= FEWEST_VIEWERS <= most and tree.ends_at(node)
     if not (met := _viewers(node)) or tracer.is_hot(link.far):
         return
     tracer.random.shuffle(places)
-    if (
-        lacks_reply_source
-    ):  # a vantage that sees two addresses shows that they are still parallel links
-        await _send(tracer, tree, link, places[:1] * SAME_VIEWER)
-        if not (met := _viewers(link.far.node)):
-            return
     unmet = (place for place in places if insists or not met >> place[0] & 1)
     unasked = (place for place in unmet if tracer.claim(node.key, place[0], _VIEWED))
     chosen = [*islice(unasked, most)] * (WAVES[1] if insists else 1)

@@ -201,13 +201,12 @@ class Search:
             if arc.far is end or not node.before:
                 continue
             own, stretch = self._keys(arc)
-            is_known = self._recall(arc, own, stretch)
             if node not in self._revisited and lacking(tree, node):
                 self._revisited.add(node)
                 passers = each * tree.passing(node, passing).bit_count()
                 self._group.start(self._revisit(arc.links[0].near, stretch, passers))
             is_new = own not in searched and arc.flows < stopping_point(len(arc.interfaces))
-            if is_known or not (is_new or tree.is_particular(node) or self._has_room(node)):
+            if not (is_new or tree.is_particular(node) or self._has_room(node)):
                 continue  # many trees pass here, and none should wait for it
             worth = 0.0
             if len(node.arcs) > 1:
@@ -229,20 +228,6 @@ class Search:
         for node in wanted:
             self._start(tallies[node], is_served=True)
 
-    def _recall(self, arc: Arc, own: int, stretch: int) -> bool:
-        """Count the last round's searches as done. Whether they have served this very tree."""
-        last, tree, searched = self._tracer.last_graph, self._tree, self._tracer.searched
-        if not (last and last.is_resting(arc.near) and (own in searched or last.has_searched(arc))):
-            return False
-        searched.add(own)
-        is_known = tree.last is not None and tree.last.had(arc)
-        if stretch not in searched:
-            *_, end = arc, *(k for k in islice(tree.spine(arc.far), STRETCH - 2) if k.far.before)
-            if is_known or last.has_passed(arc.links[0].near, end.links[0].far):
-                searched.add(stretch)
-                arc.near.searches += 1
-        return is_known
-
     async def _revisit(self, at: Interface, stretch: int, prefixes: float) -> None:
         await find_branches(self._tracer, self._tree, at, stretch, prefixes)
         self._enrol()
@@ -255,8 +240,6 @@ class Search:
     def _look_for(self, arc: Arc, fars: list[Interface]) -> None:
         """Search an arc's near router for those that it is not yet known to lead to."""
         tracer, near = self._tracer, arc.near
-        if tracer.last_graph and tracer.last_graph.has_searched(arc):
-            return
         unpaired = [far for far in fars if not _leads_to(near, far)]
         name = near.own_key, len(near.interfaces)  # a node that was parted is searched anew
         if keys := [key for k in unpaired if (key := tracer.claim(key_of(k.address), *name))]:
