@@ -23,3 +23,6 @@ Rebuilding every path with an unproved silence, or that goes on past its last ho
 ## What is left
 A silent router after such branches is hidden by the other branch's answers. A vantage right behind the balancer still gets mixed approaches: `small` 723 has about 160 such paths in 4,800, as before.
 Listing all of a router's rival addresses mended 2 of them.
+
+On the drawing, such a path reads `x join|s t join|k edge`. Each address does answer at its hop, and only the silent router is lacking. At both of its distances about half the probes are answered, by the other branch.
+That it exists follows from the distances alone: the routers after the branches each have two, and none has those between `join`'s and `k`'s. No fix that lists it was tried, since no repeated flow could prove that silence.

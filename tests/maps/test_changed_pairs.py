@@ -19,6 +19,7 @@ from hopfleet.maps.changes import render
 from hopfleet.maps.changes.history import path_history
 from hopfleet.maps.diff import diff, pair_changes
 from hopfleet.maps.reader import Map
+from tests.support.known import known_issue
 from tests.support.maps import Sketch, prefix, short
 
 
@@ -278,7 +279,6 @@ def test_an_outage_shows_though_the_old_tracer_is_away(tmp_path):
     assert diff(*built(tmp_path, old, new)).ending_count == 1
 
 
-@pytest.mark.xfail(reason="known issue: A lost branch that the old map never knew")
 def test_a_pair_that_lost_a_branch_which_only_its_neighbour_showed_is_not_the_same(tmp_path):
     old, new = (traced([1, 2, 3, 8, 9], [1, 2, 3, 8, 19]) for _ in range(2))
     old.probe(0, 0, [1, 2, 4, 5, 7, 9], flow=1)  # both prefixes had this branch
@@ -296,3 +296,23 @@ def test_a_pair_beside_a_diamonds_lost_side_is_not_the_same(tmp_path):
         old.probe(0, prefix_, [1, 2, 4, 8, last], flow=1)
         new.probe(0, prefix_, [1, 2, 3, 8, last], flow=1)
     assert changes(built(tmp_path, old, new), (0, 0), (0, 1)) == [["branch"], ["unconfirmed"]]
+
+
+def test_a_pair_on_a_bundle_that_lost_a_link_is_not_the_same(tmp_path):
+    old, new = (traced([1, 2, 50, 9], [1, 2, 50, 19]) for _ in range(2))
+    for sketch, link in (old, 51), (new, 50):
+        sketch.add("aliases", 51, 1, 50)
+        sketch.probe(0, 0, [1, 2, link, 9], flow=1)
+        sketch.link([2, link, 9])
+        for flow in range(1, 8):  # so many pass for a tree without the other link
+            sketch.probe(0, 1, [1, 2, 50, 19], flow=flow)
+    assert changes(built(tmp_path, old, new), (0, 0), (0, 1)) == [["branch"], ["unconfirmed"]]
+
+
+@known_issue("A lost branch that the old map never knew")
+def test_a_pair_that_lost_a_link_inside_an_unknown_branch_is_not_the_same(tmp_path):
+    old, new = (traced([1, 2, 3, 8, 9], [1, 2, 3, 8, 19]) for _ in range(2))
+    for sketch, inner in (old, 5), (new, 6):  # both prefixes have this branch
+        sketch.probe(0, 0, [1, 2, 4, inner, 7, 9], flow=1)
+        sketch.link([2, 4, inner, 7, 9])
+    assert all(changes(built(tmp_path, old, new), (0, 0), (0, 1)))

@@ -12,9 +12,11 @@ from hopfleet.maps.changes.ways import Ways
 from hopfleet.maps.hops import flow_steps
 from hopfleet.maps.inference.walk import chunks, is_complete, walk
 from hopfleet.maps.sightings import link_key, link_of
+from hopfleet.topology.rules import flows_needed
 
 # A link that so many pairs met in one round is not missed by chance in the other.
 ENOUGH_PAIRS = 8
+SEARCHED_FLOWS = flows_needed(1, 0.05)  # at a router, after which an even fork would show
 MOST_WITNESSES = 32  # pairs that met an interface, whose path is looked up in the other map
 
 
@@ -44,10 +46,30 @@ class Missing:
         self.proofs = proofs[is_absent]  # a flow that has left each, or NONE
         self._keys, self._unsought = keys[is_absent], keys[~is_absent]  # in order
         self._side, self._sides = side, _other_sides(side, self.absent)
+        self._bundles = distinct(
+            link_key(side.node[near], side.node[far], links.gap[rows])[is_absent]
+        )
+        self._balanced = _balanced_with(side, self.absent)
 
     def may_have_served(self, ways: Ways) -> Array:
-        """By pair: whether it takes one side of a diamond that has an absent link on the other. No
-        map has all of a pair's branches."""
+        """By pair: whether an absent link may have been a branch of it, as no map has them all."""
+        is_parallel = find(self._bundles, link_key(ways.near, ways.node, ways.gap)) != NONE
+        is_beside = self._takes_other_side(ways) | self._passes_unsearched_fork(ways)
+        return np.asarray(ways.pairs_with(is_parallel) | is_beside)
+
+    def _passes_unsearched_fork(self, ways: Ways) -> Array:
+        """Where others were balanced over its link and an absent one, and its trees had too few
+        flows to show that it was not."""
+        steps = np.flatnonzero(find(self._balanced, ix.pair_key(ways.near, ways.node)) != NONE)
+        table, taken = self._side.index.prefixes, self._side.index.steps
+        trees, flows = table.tree[ways.prefixes[ways.pair[steps]]], np.zeros(len(steps))
+        for each in (trees, table.base[trees]) if len(taken.flows) else ():
+            owners, rows = rows_at(taken.key, ix.pair_key(each, ways.near[steps]))
+            flows += np.bincount(owners, taken.flows[rows], len(steps))
+        return ways.pairs_with(steps[flows < SEARCHED_FLOWS])
+
+    def _takes_other_side(self, ways: Ways) -> Array:
+        """Of a diamond that has an absent link on the other."""
         router, (firsts, ends) = self._side.map.possible_routers, self._sides
         passed = distinct(ix.pair_key(ways.pair, router[ways.address]))
         steps, rows = rows_at(firsts, ix.pair_key(router[ways.near], router[ways.address]))
@@ -74,6 +96,17 @@ def _other_sides(side: Side, rows: Array) -> Array:
     first = index.arcs.key[ix.high(keys)]
     first = ix.pair_key(router[near_of(first)], router[far_of(first)])
     return np.unique([first, router[ix.low(keys)]], axis=1)
+
+
+def _balanced_with(side: Side, rows: Array) -> Array:
+    """The sorted keys (node, next node) that flows toward one tree took beside these links."""
+    index, steps, links = side.index, side.index.steps, side.index.links.take(rows)
+    if not (len(rows) and len(steps.key)):
+        return np.zeros(0, np.int64)
+    arcs = np.setdiff1d(arcs_between(index, links.near, links.far, links.gap), NONE)
+    _, beside = rows_at(steps.key, distinct(steps.key[np.isin(steps.arc, arcs)]))
+    others = index.arcs.key[np.setdiff1d(steps.arc[beside], np.append(arcs, NONE))]
+    return distinct(ix.pair_key(near_of(others), far_of(others)))
 
 
 def _lacking(side: Side) -> Array:
