@@ -4,6 +4,7 @@ from collections import Counter
 
 import pytest
 
+from hopfleet.core.addresses import parse
 from hopfleet.core.findings import Ending
 from hopfleet.lab.emulator import SIZES, Routers
 from hopfleet.lab.emulator.drawing import Drawing
@@ -153,3 +154,18 @@ def test_an_address_of_a_wide_per_packet_bundle_is_not_taken_for_the_way_in():
     drawing = lone_loops().set("agg#", hashed=Hashed.PACKET, source=Source.TO_DESTINATION)
     count = Count(in_bundles(drawing.set("agg# edge#", **COMMON), 8).network())
     assert traced(count) == {6}
+
+
+def test_a_router_that_hides_its_address_on_one_side_gives_no_false_last_hop(monkeypatch):
+    drawing = Drawing().sites("core pe# edge#", 4, 2, [Fate.LOOP])
+    draft, hiding = Routers.draft, drawing.routers("pe#")
+
+    def as_6pe(self, vantage, method, target, label, ports, hop_limit, sent_s):
+        answer = draft(self, vantage, method, target, label, ports, hop_limit, sent_s)
+        if answer and answer.router in hiding and hop_limit == 4:
+            answer.responder = parse(f"::ffff:10.0.0.{answer.router}")
+        return answer
+
+    monkeypatch.setattr(Routers, "draft", as_6pe)
+    ends = Count(drawing.network()).ends.values()
+    assert {(end.ending, end.hop) for end in ends} == {(Ending.LOOP, 5)}

@@ -9,7 +9,7 @@ from contextlib import suppress
 from itertools import product, starmap
 from typing import TypeAlias
 
-from hopfleet.core.addresses import Address, is_unique_local, share_a_link
+from hopfleet.core.addresses import Address, share_a_link
 from hopfleet.core.findings import Purpose
 from hopfleet.core.probes import Method
 from hopfleet.planner import constants
@@ -24,12 +24,9 @@ _End: TypeAlias = tuple[int, Address]  # a way's last router, after its hop
 
 async def way_back(context: Context, loop: Trace, turn: range) -> WayBack:
     a, c = loop.routers.get(turn[0] - 1), loop.routers.get(turn[-1])
-    if not (a and c):
+    # A router may hide its address on one side only, as where a 6PE core meets a customer.
+    if not (a and c and loop.names_router(a) and loop.names_router(c)):
         return WayBack.UNTOLD
-    if not (loop.names_router(a) and loop.names_router(c)):
-        # A router that hides its address does so whichever way a packet comes.
-        is_hiding = any(not (loop.names_router(each) or is_unique_local(each)) for each in (a, c))
-        return WayBack.NO if is_hiding else WayBack.UNTOLD
     if (a, c) in context.ways_back:
         return context.ways_back[a, c]
     verdict = WayBack.UNTOLD
