@@ -12,6 +12,7 @@ from hopfleet.maps.paths import routes
 from hopfleet.maps.questions import watched
 from hopfleet.maps.reader import Map
 from hopfleet.planner.membership import places
+from tests.support.known import known_issue
 from tests.support.scripted import Round
 
 
@@ -123,3 +124,12 @@ def test_last_hops_that_share_some_prefixes_are_not_listed_for_all(tmp_path):
             listed = {*result.path(vantage, prefix).split()[-1].split("|")}
             wrong += not listed <= {f"e{prefix // 3}", f"e{prefix // 3 + 1}"}
     assert not wrong
+
+
+@known_issue("A longer branch without addresses")
+def test_a_longer_branch_of_routers_without_an_identity_is_listed(tmp_path):
+    drawing = Drawing(4).link("core p0 p1 out").link("core p2 p3 p4 out")
+    for n in range(5):
+        drawing.set(f"p{n}", answers_from=f"::ffff:10.0.0.{n}")
+    result = play(drawing.sites("out border# edge#", 5, targets=5), tmp_path)
+    assert result.score.paths.accuracy.share == 1
