@@ -9,7 +9,7 @@ The targets were one AS's /48 and another's covering /32. The /48 was cut off, a
 A witness was tied to a new map's prefix by the longest match of its target. Since b5c8825a, that prefix's host stood in for a replaced one. The witnesses of links and reroutes were tied the same way.
 
 ## Fix
-`Baseline.flow_of` accepts a prefix only if it still has that target. A witness names its prefix, and only that one's new host may stand in; for a reroute none may, since it would hash to other branches.
+`Baseline.flow_of` accepts a prefix only if it still has that target. A witness names its prefix, and only that one's new host may stand in.
 `monitor/stand_ins.py` now holds every choice of a stand-in whose failure counts as evidence.
 
 ## Test

@@ -12,7 +12,7 @@ from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate
 from hopfleet.lab.simulator import simulate
 from hopfleet.lab.simulator.watch import Watch
-from tests.monitor.scenes import Scene, Sketch, next_round
+from tests.monitor.scenes import FOR_GOOD_S, Scene, Sketch, next_round
 
 
 def two_origins():
@@ -29,6 +29,13 @@ def without(job, prefix):
     return dataclasses.replace(job, targets=Targets(*(np.delete(it, prefix, 0) for it in columns)))
 
 
+def aggregated(job):
+    """Each of two origins' three /48s give way to their /32, with another host."""
+    (job := without(job, [1, 2, 4, 5])).targets.length[:] = 32
+    job.targets.address[:, 8] = 1
+    return job
+
+
 def test_a_covering_prefix_ends_no_outage(tmp_path):
     scene = Scene(two_origins(), tmp_path / "first")
     scene.network.prefixes["fate"][1] = Fate.NO_ROUTE
@@ -37,6 +44,33 @@ def test_a_covering_prefix_ends_no_outage(tmp_path):
     later = simulate(scene.network, job, tmp_path / "second").map_dir
     assert not (watch := Watch(scene.network, job, later, events=(event,))).run(100)
     assert watch.monitor.retired == {event.subject}
+
+
+@pytest.mark.parametrize(
+    ("ways", "ends", "kind"),
+    [(("A B", "A X B"), "A B", "link_up"), (("B a1 e1", "B Q R S e1"), "B a1", "rerouted")],
+)
+def test_a_change_ends_although_its_targets_have_been_aggregated(ways, ends, kind, tmp_path):
+    drawing = Drawing().sites("core A B a# e# last#", 2, 3, [Fate.ANSWERS])
+    scene = Scene(drawing.reroute(*ways, FOR_GOOD_S), tmp_path / "first")
+    (watch := scene.watch()).change(scene.fail(ends))
+    (event,) = watch.run(120 if kind == "rerouted" else 30)
+    job = aggregated(scene.job)
+    later = simulate(scene.network.without_link(scene.link(ends)), job, tmp_path / "second").map_dir
+    (watch := Watch(scene.network, job, later, events=(event,))).change(scene.fail(ends))
+    assert not watch.run(30)
+    watch.change(scene.mend(ends))
+    assert [(it.kind, it.subject, it.state) for it in watch.run(100)] == [(kind, event.subject, "")]
+
+
+def test_an_outage_ends_with_a_covering_prefix_that_has_had_it_too(tmp_path):
+    scene = Scene(Drawing().sites("core e# last#", 2, 3, [Fate.ANSWERS]), tmp_path / "first")
+    (fates := scene.network.prefixes["fate"])[:3] = Fate.NO_ROUTE
+    (event,) = scene.watch().run(130)
+    later = simulate(scene.network, job := aggregated(scene.job), tmp_path / "second").map_dir
+    assert not (watch := Watch(scene.network, job, later, events=(event,))).run(50)
+    fates[:3] = Fate.ANSWERS
+    assert [(it.subject, it.state) for it in watch.run(60)] == [(event.subject, "")]
 
 
 def cutting_off(watch, vantages):

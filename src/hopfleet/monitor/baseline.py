@@ -223,10 +223,14 @@ class Baseline:
 
     def flow_of(self, witness: Witness) -> FlowHop:
         """Its prefix is NONE unless that still has its target: a covering one has another."""
+        flow = self.flow_near(witness)
+        own = self.index.prefixes.address[flow.prefix : flow.prefix + 1].tobytes()
+        return flow if own[:14] == parse(witness.target)[:14] else flow._replace(prefix=NONE)
+
+    def flow_near(self, witness: Witness) -> FlowHop:
+        """Toward whichever prefix now covers its target."""
         target, vantage = parse(witness.target), self.map.vantage_ids.get(witness.vantage, NONE)
         prefix = int(self.map.longest(keys_of([Prefix(target, 128)]))[0])
-        if self.index.prefixes.address[prefix : prefix + 1].tobytes()[:14] != target[:14]:
-            prefix = NONE
         return FlowHop(vantage, prefix, int.from_bytes(target[14:]) << 16 | witness.flow, 1)
 
     def is_allowed(self, flow_hop: FlowHop) -> bool:

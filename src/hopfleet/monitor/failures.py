@@ -8,7 +8,7 @@ from operator import attrgetter
 from msgspec.structs import replace
 
 from hopfleet.core.addresses import parse, text
-from hopfleet.core.events import Event, Kind
+from hopfleet.core.events import Event, Kind, Witness
 from hopfleet.maps.arrays import NONE
 from hopfleet.monitor import stand_ins
 from hopfleet.monitor.asking import Asker
@@ -47,22 +47,16 @@ class Failures:
         wires, baseline, last = self._wires, self._wires.baseline, story[-1]
         downs = [each for each in story if each.kind is Kind.LINK_DOWN]
         event = downs[-1] if downs else last
-        by_flow = groupby(event.witnesses, attrgetter("vantage", "target", "flow"))
-        probes = [
-            baseline.flow_hops_for((stand_ins.flow_of(baseline, event, it), it) for it in some)
-            for _, some in by_flow
-        ]
-        flows = [{at: parse(it.address) for at, it in some.items()} for some in probes if some]
+        flows = self._witnessed(event, partial(stand_ins.flow_of, baseline, event))
+        guesses = [it for it in self._witnessed(event, baseline.flow_near) if it not in flows]
         near, far = (baseline.id(parse(end or "::")) for end in (event.near, event.far))
         # A newer map may have that far address only after other routers.
         into = wires.into(far) if far != NONE else ()
-        is_told = all(len(flow) == 1 for flow in flows)  # by its far address alone
+        is_told = {*map(len, flows + guesses)} == {1}  # by its far address alone
         starts = baseline.routers([parse(event.near or "::")])
-        own = {it for it in into if wires.upstream[it] in starts or (flows and is_told)}
+        own = {it for it in into if wires.upstream[it] in starts or is_told}
         flows += [
-            flow
-            for wire in own
-            for flow in self._answers(wire, wires.flow_hops(wire), not (flows and is_told))
+            flow for wire in own for flow in self._answers(wire, wires.flow_hops(wire), not is_told)
         ]
         settled_at = event.first_seen + CONVERGENCE_S
         failure = Failure(wires, event, {*own, *wires.back(near, far)}, settled_at)
@@ -73,7 +67,13 @@ class Failures:
             failure.returned_at = last.confirmed
         is_old = story[0].last_normal <= baseline.finished or story[0] not in downs
         failure.is_mapped = is_old and failure.returned_at > baseline.started
-        self._watch(failure, flows)
+        self._watch(failure, flows, guesses)
+
+    def _witnessed(self, event: Event, flow_of: Callable[[Witness], FlowHop]) -> list[Answers]:
+        by_flow = groupby(event.witnesses, attrgetter("vantage", "target", "flow"))
+        flows = (((flow_of(it), it) for it in some) for _, some in by_flow)
+        probes = map(self._wires.baseline.flow_hops_for, flows)
+        return [{at: parse(it.address) for at, it in some.items()} for some in probes if some]
 
     def is_down(self, subject: str) -> bool:
         return subject in self._known and self._known[subject].is_down
@@ -181,10 +181,12 @@ class Failures:
         usual = baseline.address(wires.near.item(wire))
         return [it | {at: a or usual} for it, at, a in zip(flows, nears, heard, strict=True)]
 
-    def _watch(self, failure: Failure, flows: list[Answers]) -> None:
+    def _watch(
+        self, failure: Failure, flows: list[Answers], guesses: Sequence[Answers] = ()
+    ) -> None:
         self._known[failure.event.subject] = failure
         failure.flow_hops = [next(iter(each)) for each in flows]
-        vigil = Vigil(self._prober, self._asker, self._wires.baseline, flows)
+        vigil = Vigil(self._prober, self._asker, self._wires.baseline, flows, guesses)
         self._prober.tasks.spawn(self._follow(failure, vigil))
 
     async def _follow(self, failure: Failure, vigil: Vigil) -> None:

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from hopfleet.core.addresses import parse, text
 from hopfleet.core.events import Event, Witness
+from hopfleet.monitor import stand_ins
 from hopfleet.monitor.baseline import Baseline, FlowHop, Hops
 from hopfleet.monitor.courses import Course
 
@@ -24,7 +25,7 @@ class Panel:
 
     def resume(self, event: Event) -> None:
         baseline, shown = self._baseline, event.example
-        flows = ((baseline.flow_of(each), each) for each in event.witnesses)
+        flows = ((stand_ins.of_reroute(baseline, each), each) for each in event.witnesses)
         for flow_hop, it in baseline.flow_hops_for(flows).items():
             way = self.ways.setdefault(flow := flow_hop.at(1), {})
             self.steady_at[flow] = event.confirmed

@@ -1,6 +1,6 @@
 """The watch over a link that has no sentinel: one that is down, or that the map lacks."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from itertools import count, cycle, islice
 from typing import TypeAlias
 
@@ -23,13 +23,18 @@ Answers: TypeAlias = dict[FlowHop, Address]
 
 
 class Vigil:
-    """`flows` has the one that last crossed the link first."""
+    """`flows` has the one that last crossed the link first. `guesses` may never have."""
 
     def __init__(
-        self, prober: Prober, asker: Asker, baseline: Baseline, flows: list[Answers]
+        self,
+        prober: Prober,
+        asker: Asker,
+        baseline: Baseline,
+        flows: list[Answers],
+        guesses: Sequence[Answers],
     ) -> None:
         self._prober, self._asker, self._baseline, self.flows = prober, asker, baseline, flows
-        self._given = flows
+        self._given, self._guesses = flows, guesses
 
     async def await_return(self, since: float, hold_s: float) -> tuple[Course, Times]:
         """The link must stay up for `hold_s`."""
@@ -95,7 +100,8 @@ class Vigil:
         return [*{origin(_far(each).prefix): each for each in flows}.values()][:ORIGINS]
 
     def _present(self) -> list[Answers]:
-        flows = (_moved(each, self._asker.unblocked(_far(each))) for each in self.flows)
+        known = *self.flows, *self._guesses
+        flows = (_moved(each, self._asker.unblocked(_far(each))) for each in known)
         return list(filter(self._asker.present, flows))
 
     def _others(self, flows: list[Answers], count: int) -> list[Answers]:

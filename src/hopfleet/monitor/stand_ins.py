@@ -34,7 +34,7 @@ def is_everyones(baseline: Baseline, event: Event | None) -> bool:
 def of_outage(baseline: Baseline, event: Event) -> dict[FlowHop, Witness]:
     """Its witnesses' flows today, at their prefixes' last hops. A new host need not answer, and
     the operator may have replaced all their vantages."""
-    flows, found = {flow_of(baseline, event, each): each for each in event.witnesses}, {}
+    flows, found = {_of_lost(baseline, event, each): each for each in event.witnesses}, {}
     is_orphaned = all(it.vantage == NONE or baseline.sender[it.vantage] == NONE for it in flows)
     is_anyones = is_orphaned and is_everyones(baseline, event)
     for flow, each in flows.items():
@@ -49,11 +49,21 @@ def of_outage(baseline: Baseline, event: Event) -> dict[FlowHop, Witness]:
     return found
 
 
+def of_reroute(baseline: Baseline, witness: Witness) -> FlowHop:
+    """Its own, or else one to a target near it, which the map has surely take its new way."""
+    own, near = baseline.flow_of(witness), baseline.flow_near(witness)
+    if own.prefix != NONE or not (witness.now and baseline.is_allowed(near)):
+        return own
+    return (
+        near if baseline.sure(baseline.listed(near)).get(witness.hop) == parse(witness.now) else own
+    )
+
+
 def has_left_the_job(baseline: Baseline, event: Event) -> bool:
     """Whether no flow can stand for an outage, even after the next round."""
     names = {each.name for each in baseline.job.vantages}
     kept = (it for it in event.witnesses if it.vantage in names or is_everyones(baseline, event))
-    prefixes = (flow_of(baseline, event, each).prefix for each in kept)
+    prefixes = (_of_lost(baseline, event, each).prefix for each in kept)
     return all(each == NONE or baseline.target[each] == NONE for each in prefixes)
 
 
@@ -65,3 +75,13 @@ def flow_of(baseline: Baseline, event: Event, witness: Witness) -> FlowHop:
     if flow.prefix == NONE and prefix:
         return flow._replace(prefix=baseline.prefix_id(prefix))
     return flow
+
+
+def _of_lost(baseline: Baseline, event: Event, witness: Witness) -> FlowHop:
+    """A covering prefix will do if the map has it stop at the outage's place."""
+    own, near = flow_of(baseline, event, witness), baseline.flow_near(witness)
+    if own.prefix != NONE or near.prefix == NONE or baseline.end[near.prefix] == End.REACHED:
+        return own
+    last = baseline.index.prefixes.last_hop.item(near.prefix)
+    stops = baseline.routers([parse(event.near or "::")])
+    return near if last != NONE and baseline.router[last] in stops else own
