@@ -14,6 +14,7 @@ ID_SPACE = 2**32
 MAX_SPEED = 10_000  # ids a second; anything faster is taken for random
 # How far our own probes to a router's other addresses can move its counter between two readings.
 SLACK = 512
+OWN_SPEED = 50  # or so many ids a second, since a test may wait long behind hotter addresses'
 MAX_IDS = 1024  # of each counter
 NEIGHBOURHOOD = 1 << 16  # ids each way, over which the density of counters is measured
 UNSEEN_COUNTERS = 48  # assumed near any id, so that a round's first tests are no laxer
@@ -46,7 +47,8 @@ class Reading(NamedTuple):
 
     def follows(self, earlier: "Reading", speed: float = MAX_SPEED) -> bool:
         """Whether one counter of at most that speed can have given both, in this order."""
-        return 0 < self.since(earlier) <= SLACK + speed * abs(self.answered - earlier.asked)
+        span_s = abs(self.answered - earlier.asked)
+        return 0 < self.since(earlier) <= max(SLACK, OWN_SPEED * span_s) + speed * span_s
 
 
 class Speed(NamedTuple):
