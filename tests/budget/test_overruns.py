@@ -139,7 +139,7 @@ def test_a_route_change_overruns_only_by_the_probes_under_way(play, at_s):
 
 @known_issue("Probes under way at a route change")
 def test_a_route_change_overruns_nothing(play):
-    for at_s in 20, 8, 14, 45, 60:
+    for at_s in 70, 100, 20, 8, 14, 45, 60:
         drawing = with_a_detour(at_s)
         run = play(drawing, out=str(at_s), limit_s=at_s + 10, conditions=WIDE_AREA)
         assert not overrun(drawing, run)

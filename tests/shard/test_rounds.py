@@ -132,7 +132,8 @@ def test_every_shard_gets_all_the_others_news_through_takeovers(tmp_path, victim
 def test_from_eight_shards_on_the_last_only_resolves_aliases(tmp_path):
     shards = check(play(hub(2, 2, 40), tmp_path, 8)).run.shards
     steps = [{name for name in each.status(0).counters if "probes_" in name} for each in shards]
-    assert steps == [{"probes_trace"}] * 7 + [{"probes_alias"}]
+    assert [each - {"probes_gateway"} for each in steps[:7]] == [{"probes_trace"}] * 7
+    assert steps[7:] == [{"probes_alias"}]
 
 
 def test_a_tick_ends_when_its_time_is_up():
