@@ -11,7 +11,7 @@ The other way round, 8 of 12 rerouted paths lacked their event: they enter an un
 A field that the event left empty matched everything, and a link's near end was ignored. The pairs to trace were drawn by other rules than those of `path`.
 
 ## Fix
-The prefixes that share a tree or a last hop with a measured one are touched. If they are as many as the event counts, no others are. Else it may touch any of its AS, or any that passes its place.
+The prefixes that share a tree or a last hop with a measured one are touched. If they are as many as the event counts, and it was measured at one last hop or in full, no others are. Else it may touch any of its AS, or any that passes its place.
 A link needs both ends, and any address that may be a router's counts as passing it. Each drawn pair must pass the test that `path` applies.
 
 ## What is left

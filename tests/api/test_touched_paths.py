@@ -2,7 +2,7 @@
 
 import pytest
 
-from hopfleet.core.events import Example, Kind
+from hopfleet.core.events import Example, Kind, Witness
 from hopfleet.events.touching import touched_pairs, with_events
 from hopfleet.maps.explain import detailed_route
 from tests.support.events import change
@@ -58,3 +58,17 @@ def test_a_reroute_touches_vantages_that_enter_its_router_by_another_interface(t
     event = change(1, kind=Kind.REROUTED, near=ip(200), far=ip(600), prefixes=1, example=EXAMPLE)
     map_ = sketch.build(tmp_path)
     assert with_events(map_, detailed_route(map_, "v1", prefix(0)), [event]).events
+
+
+def test_an_outage_at_several_edges_may_touch_further_ones(tmp_path):
+    sketch = Sketch(5, vantages=1, asns=[7] * 5)
+    for tree in 0, 2, 4:
+        sketch.route(0, tree, [100, 200, 500 + 10 * tree])
+    for member in 1, 3:
+        sketch.add("members", member, member - 1)
+    witnesses = (Witness("v0", "2001:db8:3::1", 0, 3, ip(520), prefix=prefix(2)),)
+    event = change(
+        1, kind=Kind.UNREACHABLE, asn=7, prefixes=3, example=EXAMPLE, witnesses=witnesses
+    )
+    map_ = sketch.build(tmp_path)
+    assert with_events(map_, detailed_route(map_, "v0", prefix(4)), [event]).events

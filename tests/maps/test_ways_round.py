@@ -6,7 +6,7 @@ from dataclasses import replace
 import pytest
 
 from bench.drains import Truth, drains, tally
-from hopfleet.core.addresses import text
+from hopfleet.core.addresses import parse, text
 from hopfleet.core.findings import Signals
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Hashed, Source
@@ -189,8 +189,11 @@ def test_parallel_ways_out_into_a_loopback_are_no_way_round(tmp_path):
         )
         map_ = Map(simulate(network, network.job(), tmp_path / str(seed)).map_dir)
         map_.index = replace(map_.index, identities=Identities())  # as if the budget had missed it
-        found = sum((tally(*each[1:]) for each in drains(network, map_, Truth(network))), Counter())
-        assert not found["falsely seen"] + found["falsely inferred"]
+        for names, *verdicts in drains(network, map_, Truth(network)):
+            found, far = tally(*verdicts), drawing.names[network.router_of(parse(names[-1]))]
+            assert not found["falsely seen"], names
+            # The one link into K gives the same replies as two would.
+            assert not found["falsely inferred"] or (len(names), far) == (2, "K"), names
 
 
 @pytest.mark.parametrize("inventory", [None, {"h": [OUT]}], ids=["unlisted", "half listed"])
@@ -259,3 +262,12 @@ def test_a_drain_is_right_without_alias_signals(tmp_path, chains, source, mistak
     network = drawing.set("L", source=source).network()
     map_ = Map(simulate(network, network.job(), tmp_path).map_dir)
     assert not sum(tally(*each[1:])[mistake] for each in drains(network, map_, Truth(network)))
+
+
+def test_one_of_two_links_before_a_shared_loopback_strands_nothing(tmp_path):
+    (sketch := Sketch(2, vantages=1)).route(0, 0, [100, 200, 400, 900])
+    sketch.probe(0, 0, second := [100, 300, 400, 900], flow=1)
+    sketch.link(second)
+    sketch.route(0, 1, [100, 500, 600, 400, 800])
+    answer = traffic.through_link(sketch.build(tmp_path), ip(100), ip(200))
+    assert (answer.sole.pairs, answer.way_round.inferred.pairs) == (0, 1)

@@ -129,8 +129,11 @@ def _are_alike(map_: Map, event: Event, prefixes: Array) -> Array:
 
 
 def _known_in_full(map_: Map, event: Event) -> Array | None:
-    """Those prefixes, if they are as many as it touches."""
-    if event.is_shared or not _shown(event):
+    """Those prefixes, if they are as many as it touches. A sample that ends at several routers may
+    stand for further ones, however many healthy prefixes end beside it."""
+    if event.is_shared or not len(shown := np.unique(_prefixes(map_, event))):
+        return None
+    if len(shown) < event.prefixes and len(np.unique(map_.index.prefixes.last_hop[shown])) > 1:
         return None
     alike = np.flatnonzero(_are_alike(map_, event, np.arange(len(map_.index.prefixes.key))))
     return alike if len(alike) >= max(event.prefixes, 1) else None

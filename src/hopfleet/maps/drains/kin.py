@@ -37,8 +37,7 @@ class Kin:
         """Whether another address of `far`'s router may mean another link from these. An egress
         does not tell how its router was entered, but several egresses before it do."""
         outs = np.intersect1d(before, self._links.near[self._links.far == far])
-        is_egress = self._is_egress[far] or len(self.with_twins(np.array([far]))) > 1
-        return not is_egress or bool(len(outs) > 1 and self._is_egress[before].any())
+        return not self._is_egress[far] or bool(len(outs) > 1 and self._is_egress[before].any())
 
     def _sharing(self, own: Array, ends: Array, others: Array) -> Array:
         is_shared = np.isin(others, others[np.isin(ends, own)])

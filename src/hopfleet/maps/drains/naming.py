@@ -115,7 +115,9 @@ def named_subject(map_: Map, routers: Sequence[str], links: Sequence[Ends]) -> N
     unmet = [name for name, part in own if not is_met[part.far].any()]
     ends = np.concatenate([part.far if part.near is None else part.near for part in sure])
     is_kin = kin.possible(ends[is_met[ends]])
-    return Named(Subject(index, sure, wider, is_kin), unmet, aliases)
+    fars = np.array([part.far[0] for part in sure if part.near is not None], np.int64)
+    is_twin = np.isin(np.arange(len(is_kin)), kin.with_twins(fars))
+    return Named(Subject(index, sure, wider, is_kin, is_twin), unmet, aliases)
 
 
 def _addresses_of(parts: Sequence[Part]) -> Array:

@@ -44,7 +44,8 @@ class Subject:
     """Its keys are (address, position of a part), in order. Ways back come last.
 
     The `wider` one also has the addresses that may be its routers'. Those are no way round.
-    Nor is one seen at an address that `is_kin`.
+    Nor is one seen at an address that `is_kin`, or at one that `is_twin` to a link's far end: the
+    two may be egresses behind that one link.
     """
 
     def __init__(
@@ -53,6 +54,7 @@ class Subject:
         parts: Sequence[Part],
         wider: "Subject | None" = None,
         is_kin: Array | bool = False,
+        is_twin: Array | bool = False,
     ) -> None:
         self._index, self._engine, self._wider = index, engine_of(index), wider
         self._is_back = np.array([*(part.is_back for part in parts), False])  # the last for NONE
@@ -62,7 +64,8 @@ class Subject:
         ids = np.arange(len(index.addresses.router))
         self._is_router = mask(np.isin(ids, ix.high(self._routers)))
         self._is_entrance = self._is_router | mask(np.isin(ids, ix.high(self._far)))
-        columns = self._columns(len(parts)) | {"is_kin": np.zeros(len(ids), bool) | is_kin}
+        none = np.zeros(len(ids), bool)
+        columns = self._columns(len(parts)) | {"is_kin": none | is_kin, "is_twin": none | is_twin}
         self._roles = _engine.Roles(lambda _, name, __: (columns[name],), len(ids) + 1)
 
     def touches(self, near: Array, far: Array) -> Array:

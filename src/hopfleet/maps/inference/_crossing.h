@@ -15,7 +15,8 @@ enum {
 #define SUBJECT_COLUMNS(X)                                                                         \
     X(subject, key, 32) X(subject, roles, 0) X(subject, gaps, 0) X(subject, is_entrance, 0)        \
     X(subject, inlets, 32) X(subject, is_terminal, 0) X(subject, may_show, 0)                      \
-    X(subject, may_follow, 0) X(subject, is_in_tree, 0) X(subject, is_kin, 0)
+    X(subject, may_follow, 0) X(subject, is_in_tree, 0) X(subject, is_kin, 0)                    \
+    X(subject, is_twin, 0)
 
 typedef struct {
     SUBJECT_COLUMNS(FIELD)

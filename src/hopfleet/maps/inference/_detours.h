@@ -168,8 +168,9 @@ static int way_round(const Pair *p, const Subject *s, Crossing c, Id *flows) {
     }
     ROWS(row, own) {
         Id key = at(&ix->replies_key, row), address = at(&ix->replies_address, row);
-        bool is_other = holds(its_hops, hop_of(key)) ? !at(&s->subject_is_kin, address)
-                                                     : holds(far_hops, hop_of(key));
+        bool is_other = holds(its_hops, hop_of(key))
+                            ? !at(&s->subject_is_kin, address)
+                            : holds(far_hops, hop_of(key)) && !at(&s->subject_is_twin, address);
         /* Behind a per-packet balancer, the hop of a reply does not tell which way it came. */
         if (outcome_of(key) != LATE && is_other && holds(aside, address) && !wavers(p, address))
             return SEEN_WAY_ROUND;
