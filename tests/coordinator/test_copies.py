@@ -415,12 +415,18 @@ def test_a_reload_without_an_edit_stores_the_same_job(behind):
     ("edited", "source", "taken"), [("abc", None, "a"), ("b", "b", "b"), ("c", None, "c")]
 )
 def test_a_reload_waits_for_a_frozen_replica_only_if_the_edit_may_be_there(
-    fleet, monkeypatch, edited, source, taken
+    fleet, edited, source, taken
 ):
-    monkeypatch.setattr(loading, "REACH_S", 0.1)
     fleet.block(edited, P)
-    fleet.frozen_s = {"c": 0.5 if taken == "c" else 9}
+    fleet.silent, fleet.late_s = {"c"}, {"c": 0.5 if taken == "c" else 9}
     loaded = fleet.reload(source)
     assert loaded.source == taken and fleet.blocks(P)
     assert loaded.unread == (() if taken == "c" else ("c",))
     assert ("The files on c could not be read." in loaded.notes) == (taken != "c")
+
+
+def test_but_always_for_one_that_is_only_slow_or_behind_a_detour(fleet):
+    fleet.block("a", P)
+    fleet.block("c", Q)
+    fleet.late_s = {"c": 2.5}
+    assert "differ from each other" in refusal(fleet.reload)

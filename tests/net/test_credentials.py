@@ -8,6 +8,7 @@ import pytest
 from cryptography import x509
 from typer.testing import CliRunner
 
+from hopfleet.api.access import Access
 from hopfleet.cli import app
 from hopfleet.core.errors import InputError
 from hopfleet.net import (
@@ -22,7 +23,7 @@ from hopfleet.net import (
     etcd_file,
 )
 from hopfleet.net.authority import make_credentials, revoke
-from hopfleet.net.tokens import accepted_tokens
+from hopfleet.net.tokens import accepted_tokens, digest_of, read_revoked
 
 
 def certificates(path):
@@ -145,3 +146,19 @@ def test_a_mistyped_file_revokes_none_of_the_others(tmp_path):
     assert run("read.tokn") and agent_file(tmp_path, "oslo").read_bytes() == leaked
     assert run("read.token") == 0 and agent_file(tmp_path, "oslo").read_bytes() != leaked
     assert len((tmp_path / "revoked.txt").read_text().split()) == 2
+
+
+def test_a_running_api_follows_the_fleets_list(tmp_path):
+    before, keys = revoked(tmp_path, "read.token")
+    old, new = ((each / "read.token").read_bytes() for each in (before, keys))
+    leaked = set()
+    access = Access("127.0.0.1", before, None, lambda: frozenset(leaked))
+
+    def accepted():
+        return [token for token in (old, new) if asyncio.run(access._holder(token))]
+
+    assert accepted() == [old]
+    leaked |= read_revoked(keys)
+    assert accepted() == [new]
+    leaked.add(digest_of((keys / "api.token").read_bytes()))
+    assert accepted() == []

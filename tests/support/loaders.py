@@ -65,7 +65,7 @@ class Jobs:
 class Loaders:
     def __init__(self, root, monkeypatch, files_on=NAMES):
         self.root, self.jobs, self.state, self.down = root, Jobs(root / "jobs"), State(), set()
-        self._at_agent, self.frozen_s = {}, {}
+        self._at_agent, self.late_s, self.silent = {}, {}, set()
         monkeypatch.setattr(Config, "store", lambda *_: self.jobs)
         monkeypatch.setattr(Config, "network", lambda _: None)
         monkeypatch.setattr(loading, "Route", lambda _, address, __: _Line(self, address[0]))
@@ -146,13 +146,13 @@ class Loaders:
 
 class _Line:
     def __init__(self, fleet, name):
-        self._fleet, self._name = fleet, name
+        self._fleet, self._name, self.is_silent = fleet, name, name in fleet.silent
 
     async def call(self, method, request, timeout_s):
         if self._name in self._fleet.down:
             raise Unavailable(self._name)
-        if self._name in self._fleet.frozen_s:
-            await asyncio.sleep(self._fleet.frozen_s[self._name])
+        if self._name in self._fleet.late_s:
+            await asyncio.sleep(self._fleet.late_s.pop(self._name))
         try:
             config = self._fleet.config(self._name)
             if method is calls.STAGE:

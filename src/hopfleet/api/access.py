@@ -37,12 +37,13 @@ class Access:
         host: str,
         credentials: Path | None,
         entries: Callable[[], Awaitable[list[Entry]]],
-        leaked: frozenset[str] = frozenset(),
+        leaked: Callable[[], frozenset[str]] = frozenset,
     ) -> None:
         self._entries, self._named = entries, dict[str, Entry]()
         self._asking, self._asked_at = asyncio.Lock(), -math.inf
         self.tls: ssl.SSLContext | None = None
-        self._tokens = accepted_tokens(credentials, leaked) if credentials else {}
+        self._credentials, self._leaked, self._known = credentials, leaked, leaked()
+        self._tokens = accepted_tokens(credentials, self._known) if credentials else {}
         if not is_loopback(host):
             if not (credentials and self._tokens):
                 raise InputError(
@@ -100,6 +101,10 @@ class Access:
         return f"{name} at {request.remote}"
 
     async def _holder(self, offered: bytes) -> tuple[str, Scope] | None:
+        if self._credentials and (leaked := self._leaked()) != self._known:
+            self._known, self._tokens = leaked, {}
+            with suppress(InputError):  # this machine has yet to be given the new api.token
+                self._tokens = accepted_tokens(self._credentials, leaked)
         for token, scope in self._tokens.items():
             if hmac.compare_digest(offered, token):
                 return str(token_file(Path(), scope)), scope

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, closing
 from functools import partial
 from pathlib import Path
@@ -47,7 +47,7 @@ async def serving(
     backend: Backend,
     listen: str,
     credentials: Path | None = None,
-    leaked: frozenset[str] = frozenset(),
+    leaked: Callable[[], frozenset[str]] = frozenset,
 ) -> AsyncIterator[str]:
     """Serve on HOST:PORT while the block runs, and yield the URL."""
     host, port = split_address(listen)

@@ -36,7 +36,7 @@ def credentials(
         agents += authority.revoke(directory, *revoke)
     authority.make_credentials(directory, agents, host or ())
     if revoke:
-        print("Copy revoked.txt to every replica, and restart them one at a time.")
+        print("Copy revoked.txt to every replica. Restart them and the workers one at a time.")
     print(
         f"Credentials are in {directory}. Copy to\n"
         "  each replica    coordinator.pem, etcd.pem, etcd-trust.pem, api.token, webhook.secret\n"

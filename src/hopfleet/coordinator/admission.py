@@ -46,5 +46,6 @@ async def bar_revoked(server: Server, store: Store) -> NoReturn:
         asked_at = clock()
         agents = (each for each in (await store.access()).values() if each.kind == "agent")
         revoked = {Peer(Role.AGENT, each.name) for each in agents if each.revoked}
+        server.revoke(store.leaked)
         server.bar(revoked, asked_at + VALID_S)
         await asyncio.sleep(asked_at + FOLLOW_S - clock())

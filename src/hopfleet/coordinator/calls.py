@@ -58,7 +58,6 @@ class Briefing(msgspec.Struct):
     pool: int | None = None  # of its `Machine`
     replicas: list[str] = []  # their addresses; the worker's file may list more or fewer
     names: tuple[str, ...] = ()  # theirs
-    leaked: frozenset[str] = frozenset()  # as in `Config`
 
 
 class WorkerReport(msgspec.Struct, kw_only=True):

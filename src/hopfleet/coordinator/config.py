@@ -113,7 +113,7 @@ class Config(msgspec.Struct, frozen=True, kw_only=True):
     run: str = ""  # tells one `hopfleet map` on a state from the next
     source: Path | None = None  # the file that this was read from
     worker: Worker | None = None  # on one, itself
-    leaked: frozenset[str] = frozenset()  # digests that the fleet has revoked, once it is asked
+    leaked: frozenset[str] = frozenset()  # the revoked digests that a replica was admitted with
 
     @property
     def names(self) -> tuple[str, ...]:

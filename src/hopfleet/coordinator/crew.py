@@ -197,7 +197,6 @@ class Crew:
                         self._machine.pool,
                         self._view.config.addresses,
                         self._view.config.names,
-                        self._view.config.leaked,
                     )
                     try:
                         worker.report = await worker.client.call(calls.BRIEF, word, ANSWER_S)

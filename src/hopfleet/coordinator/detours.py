@@ -57,6 +57,7 @@ class Route:
 
     def __init__(self, network: Network, address: str, replicas: Sequence[str | Client]) -> None:
         self.address = address
+        self.is_silent = False  # the last search found no way at all
         self._direct = Client(network, address)
         self._own = [Client(network, each) for each in replicas if isinstance(each, str)]
         shared = [each for each in replicas if isinstance(each, Client)]
@@ -104,13 +105,13 @@ class Route:
         offers = [asyncio.create_task(offer(other)) for other in self._others]
         try:
             if await reaches(self._direct):
-                self._detour = None
+                self._detour, self.is_silent = None, False
                 return
             for answer in asyncio.as_completed(offers):
                 if detour := await answer:
-                    self._detour = detour
+                    self._detour, self.is_silent = detour, False
                     return
-            self._detour = None
+            self._detour, self.is_silent = None, True
         finally:
             for task in offers:
                 task.cancel()

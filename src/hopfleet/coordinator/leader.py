@@ -37,6 +37,8 @@ from hopfleet.core.orders import Command, Obeyed, Order
 from hopfleet.net import Refused, Unavailable
 from hopfleet.relay.calls import BLOCKS, KEPT, MEMORIES, Enquiry
 from hopfleet.store import Fenced, Lost, NotKept, Pause
+from hopfleet.store.marks import Marks
+from hopfleet.store.protocol import CALL_S, MERGE, Holdings
 from hopfleet.store.transfer import together
 
 STEP_S = 0.1
@@ -235,11 +237,18 @@ class Leader:
         """Disks that have gone back can pass for a majority that stopped cleanly. Until the others
         are back, no log is taken over and nothing is published, unless the operator says so."""
         while self._state.awaited:
-            if not await self._store.outliers() and self._state.awaited:
+            if not await self._outliers() and self._state.awaited:
                 raise HopfleetError(
                     "all replicas are back, and the record may be older than theirs"
                 )
             await asyncio.sleep(RETRY_S)
+
+    async def _outliers(self) -> list[int]:
+        async def ask(address: str) -> Holdings | None:
+            await self._view.client(address).find_way()
+            return await self._view.ask(address, MERGE, Marks(), CALL_S)
+
+        return await self._store.outliers(await asyncio.gather(*map(ask, self._config.addresses)))
 
     async def until_logs_are_whole(self) -> None:
         while self._state.awaited or not self._in_office:
@@ -476,7 +485,7 @@ class Leader:
             return state
         await asyncio.sleep(HEARING_S)
         state = (await self._reminder())(state)
-        if state.forgotten and (outliers := await self._store.outliers()):
+        if state.forgotten and (outliers := await self._outliers()):
             awaited = tuple(name for n, name in enumerate(self._config.names) if n in outliers)
             return replace(state, awaited=awaited, problem=_awaiting(awaited))
         return state

@@ -21,7 +21,7 @@ from hopfleet.coordinator.budgets import budgets_of, lost_cuts
 from hopfleet.coordinator.catalogue import Catalogue
 from hopfleet.coordinator.config import Config, fitting_shards
 from hopfleet.coordinator.copies import Edit, Survey, Unchosen, fingerprint, look
-from hopfleet.coordinator.detours import REACH_S, Route
+from hopfleet.coordinator.detours import Route
 from hopfleet.coordinator.forecast import forecast
 from hopfleet.coordinator.machines import Machine
 from hopfleet.coordinator.state import Phase, Round, State
@@ -38,7 +38,7 @@ from hopfleet.shard.barring import confined
 from hopfleet.store import NotKept, Store
 from hopfleet.store.transfer import together
 
-SURVEY_TIMEOUT_S = 10.0
+SURVEY_TIMEOUT_S, GLANCE_S = 10.0, 0.1
 STAGE_TIMEOUT_S = 600.0
 SETTLE_S = 10.0  # for which files must have been left alone, unless a reload vouches for them
 MEMORY = "/dev/shm"
@@ -330,8 +330,8 @@ class _Loader:
     async def survey(
         self, standing: Standing | None, only_needs: str | None, *, is_urgent: bool = False
     ) -> Survey:
-        """If it `is_urgent`, a silent replica is waited for only while the edit may be there."""
-        copies, unread = dict[str, Copy](), []
+        """If it `is_urgent`, one that nobody reaches is awaited only if the edit may be there."""
+        copies, unread, silent = dict[str, Copy](), [], set[str]()
         names = [each.name for each in self._config.replicas]
 
         def so_far() -> Survey:
@@ -346,13 +346,15 @@ class _Loader:
             try:
                 with suppress(*excused):
                     async with asyncio.timeout(SURVEY_TIMEOUT_S), self._calling(name) as client:
+                        silent.update([name] * client.is_silent)
                         copies[name] = await client.call(calls.COPY, None, SURVEY_TIMEOUT_S)
             except (Unavailable, TimeoutError):
                 unread.append(name)
 
         asking = asyncio.create_task(together(map(ask, names)))
-        while not (await asyncio.wait([asking], timeout=REACH_S))[0]:
-            if is_urgent and _has_edit(survey := so_far(), only_needs):
+        while not (await asyncio.wait([asking], timeout=GLANCE_S))[0]:
+            survey = so_far()
+            if is_urgent and silent >= {*survey.absent} and _has_edit(survey, only_needs):
                 asking.cancel()
                 self.unread = tuple(survey.absent)
                 return survey

@@ -131,6 +131,7 @@ class _Role:
         self.seat = Seat(self.replica, address, self.duty.round)
         self.mandate = Mandate(self.config, self.seat, self.duty)
         await self.mandate.claim(self.vacancy, await self.store.highest())
+        self.server.revoke(self.store.leaked)
         began = monotonic()
         self.job = await self._load_job()
         model = await Catalogue(self.store).model(self.mandate.state.manifest)

@@ -54,7 +54,6 @@ class _Worker:
     def __init__(self, config: Config, me: Worker, children: ForkServer) -> None:
         self._config, self._me, self._children = config, me, children
         self._network, self._machine = config.network(), this_machine(me.cores)
-        self._server = Server(self._network)
         self._clock = asyncio.get_running_loop().time
         self._replicas = [Client(self._network, address) for address in config.addresses]
         self._listed = dict(zip(config.names, config.replicas, strict=True))
@@ -67,7 +66,7 @@ class _Worker:
         self._speedometer = Speedometer(self._machine, children.pids)
 
     async def run(self, tell: Callable[[Note], None]) -> None:
-        with closing(self._server) as server:
+        with closing(Server(self._network)) as server:
             self._relay.mount(server)
             server.handle(calls.BRIEF, self._report)
             server.handle(calls.OFFER, self._take)
@@ -107,10 +106,6 @@ class _Worker:
             self._briefing, self._briefed_at = briefing, self._clock()
         self._speedometer.heeds_waits &= briefing.pool != self._machine.pool
         self._count_with(self._briefing)
-        if not briefing.leaked <= self._config.leaked:
-            self._config = replace(self._config, leaked=self._config.leaked | briefing.leaked)
-            self._network.revoked |= briefing.leaked
-            self._server.drop_revoked()
         return calls.WorkerReport(
             name=self._me.name,
             address=self._me.address,

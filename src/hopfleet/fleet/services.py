@@ -13,6 +13,7 @@ from hopfleet.coordinator.greetings import is_of_the_set
 from hopfleet.coordinator.processes import ForkServer, until_terminated
 from hopfleet.coordinator.replica import STOP_S, Note, run_replica
 from hopfleet.coordinator.worker import serve_as_worker
+from hopfleet.core.access import FOLLOW_S
 from hopfleet.core.job import Vantage
 from hopfleet.fleet.supervisor import Service
 from hopfleet.net import TlsNetwork, agent_file
@@ -96,5 +97,8 @@ def _embedded(config: Config, replica: Replica) -> Service:
 async def _serve_api(config: Config, name: str, listen: str) -> None:
     from hopfleet.api.server import serving  # slow to import, and no other process needs it
 
-    async with serving(FleetBackend(config, name), listen, config.credentials, config.leaked):
-        await asyncio.Event().wait()
+    backend, store = FleetBackend(config, name), config.store(name)
+    async with serving(backend, listen, config.credentials, lambda: config.leaked | store.leaked):
+        while True:
+            await store.access()
+            await asyncio.sleep(FOLLOW_S)

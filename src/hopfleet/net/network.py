@@ -109,6 +109,9 @@ class Network(Protocol):
     def identify(self, transport: asyncio.BaseTransport) -> Peer | None:
         """Who is at the other end of an accepted connection. None if it is revoked."""
 
+    def revoke(self, digests: Collection[str]) -> bool:
+        """Say whether any of these certificates was still accepted."""
+
     def round_trip_s(self, transport: asyncio.BaseTransport) -> float:
         """The network's part in it, whatever the load on either end."""
 
@@ -122,7 +125,7 @@ class TlsNetwork:
     def __init__(self, credentials: Path, leaked: Collection[str] = ()) -> None:
         self._credentials = credentials
         self._client_context = tls_context(credentials)
-        self.revoked = read_revoked(credentials.parent).union(leaked)
+        self._revoked = read_revoked(credentials.parent).union(leaked)
 
     @cached_property
     def _server_context(self) -> ssl.SSLContext:
@@ -161,9 +164,13 @@ class TlsNetwork:
 
     def identify(self, transport: asyncio.BaseTransport) -> Peer | None:
         certificate = transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
-        if digest_of(certificate) in self.revoked:
+        if digest_of(certificate) in self._revoked:
             return None
         return Peer.from_uri(dict(transport.get_extra_info("peercert")["subjectAltName"])["URI"])
+
+    def revoke(self, digests: Collection[str]) -> bool:
+        before, self._revoked = self._revoked, self._revoked.union(digests)
+        return before != self._revoked
 
     def round_trip_s(self, transport: asyncio.BaseTransport) -> float:
         sock = transport.get_extra_info("socket")

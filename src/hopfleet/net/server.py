@@ -80,9 +80,9 @@ class Server:
                 connection.transport.abort()
         self._barred, self._agents_until = peers, until
 
-    def drop_revoked(self) -> None:
-        """End the connections that the network would no longer accept."""
-        for connection in list(self._connections):
+    def revoke(self, digests: Collection[str]) -> None:
+        """Refuse these certificates for good, and end their connections."""
+        for connection in [*self._connections] if digests and self._network.revoke(digests) else ():
             transport = connection.transport
             if not transport.is_closing() and self._network.identify(transport) is None:
                 transport.abort()

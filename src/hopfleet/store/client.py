@@ -161,6 +161,11 @@ class Store:
         await self._merge(Marks(access={each.key: each for each in changed}))
         return self._marks.access
 
+    @property
+    def leaked(self) -> frozenset[str]:
+        """The digests of revoked certificates and shared tokens, as last heard."""
+        return self._marks.leaked
+
     async def settled_access(self) -> dict[str, Entry]:
         """The same, once a restored fleet has heard from its agents. Tokens are judged by these."""
         await self.until_reminded()
@@ -292,18 +297,11 @@ class Store:
             used=marks.used,
         )
 
-    async def outliers(self) -> list[int]:
-        """The replicas that do not answer, or else those that lack records which another has.
+    async def outliers(self, answers: Sequence[Holdings | None]) -> list[int]:
+        """The replicas that gave no answer, or else those that lack records which another has.
 
         Once there are none, any majority tells of all that any replica knows.
         """
-
-        async def ask(client: Client) -> Holdings | None:
-            with suppress(*PASSING):
-                return await client.call(MERGE, Marks(), CALL_S)
-            return None
-
-        answers = await asyncio.gather(*map(ask, self._replicas.clients))
         heard = {n: each for n, each in enumerate(answers) if each and each.serving}
         if absent := [n for n in range(len(answers)) if n not in heard]:
             return absent
