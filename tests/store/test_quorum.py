@@ -5,7 +5,9 @@ import asyncio
 import pytest
 
 from hopfleet.store import Store
+from hopfleet.store.marks import Marks
 from tests.store.test_backups import back_up, restore
+from tests.support.known import known_issue
 from tests.support.store import batch, numbers, stalls
 
 
@@ -43,7 +45,13 @@ async def test_newcomers_catch_up_while_an_earlier_replica_is_down(cluster):
     assert numbers(await cluster.client().read(1)) == [1, 2]
 
 
-async def test_also_if_the_fleet_had_as_many_before_a_restore(cluster):
+@pytest.mark.parametrize(
+    "is_marked",
+    [True, pytest.param(False, marks=known_issue("A growth after 0.4.0 shrank a fleet"))],
+)
+async def test_also_if_the_fleet_had_as_many_before_a_restore(cluster, monkeypatch, is_marked):
+    if not is_marked:
+        monkeypatch.setattr(Marks, "restored", lambda marks, _: marks)
     await (await cluster.start()).settle()
     await grow(cluster, told=[0, 1, 2])
     await cluster.settle()
