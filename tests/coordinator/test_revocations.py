@@ -95,11 +95,13 @@ def test_a_token_stays_revoked_though_no_agent_returns(cluster):
     assert simulate(scenario()).revoked
 
 
-def test_a_revocation_outranks_an_earlier_grant_that_a_restore_had_lost(cluster):
+@pytest.mark.parametrize("is_repeat", [False, True])
+def test_a_revocation_outranks_an_earlier_grant_that_a_restore_had_lost(cluster, is_repeat):
     async def scenario():
         store = (await (await cluster.start()).settle()).client()
         backup, revocation = await back_up(cluster), Entry(0, True, "agent", "oslo")
         await change_access(store, revocation)
+        backup = await back_up(cluster) if is_repeat else backup
         (grant,) = await change_access(store, revocation._replace(revoked=False))
         cluster.crash()
         time.sleep(0.005)

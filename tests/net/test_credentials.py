@@ -162,3 +162,5 @@ def test_a_running_api_follows_the_fleets_list(tmp_path):
     assert accepted() == [new]
     leaked.add(digest_of((keys / "api.token").read_bytes()))
     assert accepted() == []
+    access = Access("192.0.2.1", before, None, lambda: frozenset(leaked))  # as after a restart
+    assert accepted() == []

@@ -2,12 +2,14 @@
 
 import asyncio
 import hmac
+import logging
 import math
 import ssl
 import time
 from base64 import b64decode
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, suppress
+from functools import lru_cache, partial
 from pathlib import Path
 
 from aiohttp import web
@@ -20,6 +22,8 @@ from hopfleet.net.tokens import NAMED_PREFIX, Scope, accepted_tokens, digest_of,
 
 LOOKUP_TIMEOUT_S = VALID_S - FOLLOW_S
 RECHECK_S = 0.25  # while a request is being answered
+
+log = logging.getLogger(__name__)
 
 
 def api_url(listen: str, replica: str | None = None) -> str:
@@ -42,10 +46,11 @@ class Access:
         self._entries, self._named = entries, dict[str, Entry]()
         self._asking, self._asked_at = asyncio.Lock(), -math.inf
         self.tls: ssl.SSLContext | None = None
-        self._credentials, self._leaked, self._known = credentials, leaked, leaked()
-        self._tokens = accepted_tokens(credentials, self._known) if credentials else {}
+        self._leaked = leaked
+        self._tokens = lru_cache(1)(partial(_shared_tokens, credentials))
+        is_missing = self._tokens(leaked()) == {}
         if not is_loopback(host):
-            if not (credentials and self._tokens):
+            if not credentials or is_missing:
                 raise InputError(
                     f"listening on {host} needs credentials that include an API token; "
                     "`hopfleet credentials` makes them"
@@ -101,11 +106,7 @@ class Access:
         return f"{name} at {request.remote}"
 
     async def _holder(self, offered: bytes) -> tuple[str, Scope] | None:
-        if self._credentials and (leaked := self._leaked()) != self._known:
-            self._known, self._tokens = leaked, {}
-            with suppress(InputError):  # this machine has yet to be given the new api.token
-                self._tokens = accepted_tokens(self._credentials, leaked)
-        for token, scope in self._tokens.items():
+        for token, scope in (self._tokens(self._leaked()) or {}).items():
             if hmac.compare_digest(offered, token):
                 return str(token_file(Path(), scope)), scope
         if not offered.startswith(NAMED_PREFIX):
@@ -117,6 +118,15 @@ class Access:
                 self._asked_at = now
         entry = self._named.get(digest_of(offered))
         return (entry.key, Scope[entry.scope.upper()]) if entry and not entry.revoked else None
+
+
+def _shared_tokens(credentials: Path | None, leaked: frozenset[str]) -> dict[bytes, Scope] | None:
+    """None if this machine has yet to be given the new ones, which must not end its replica."""
+    try:
+        return accepted_tokens(credentials, leaked) if credentials else {}
+    except InputError as error:
+        log.error("only named tokens are accepted: %s", error)
+        return None
 
 
 def _named_host(request: web.Request) -> str:

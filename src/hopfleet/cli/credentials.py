@@ -30,13 +30,14 @@ def credentials(
     """
     from hopfleet.inputs.network import read_vantages
     from hopfleet.net import authority
+    from hopfleet.net.tokens import revoked_file
 
     agents = [vantage.name for vantage in read_vantages(vantages)] if vantages else []
     if revoke:
         agents += authority.revoke(directory, *revoke)
     authority.make_credentials(directory, agents, host or ())
-    if revoke:
-        print("Copy revoked.txt to every replica. Restart them and the workers one at a time.")
+    if revoked_file(directory).exists():
+        print("Copy revoked.txt to every replica. After a --revoke, restart them and the workers.")
     print(
         f"Credentials are in {directory}. Copy to\n"
         "  each replica    coordinator.pem, etcd.pem, etcd-trust.pem, api.token, webhook.secret\n"

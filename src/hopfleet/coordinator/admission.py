@@ -21,7 +21,7 @@ async def change_access(store: Store, wanted: Entry | None) -> list[Entry]:
     entries = await store.access()
     last = entries.get(wanted.key)
     is_new_token = bool(wanted.digest)
-    if last and last.revoked == wanted.revoked and wanted.digest in ("", last.digest):
+    if last and not (last.revoked or wanted.revoked) and wanted.digest in ("", last.digest):
         return list((await store.access(last)).values())  # it may be on a minority
     if last and is_new_token and not last.revoked:
         raise Refused(f"there is a {wanted.key} already; revoke it first")
@@ -32,7 +32,8 @@ async def change_access(store: Store, wanted: Entry | None) -> list[Entry]:
     # By the clock, since a restore can bring back higher turns than any that the fleet now knows.
     turn = max(last.turn + 1 if last else 1, int(1000 * time.time()))
     entry = wanted._replace(turn=1 if is_new_token and not last else turn, time=time.time())
-    if (entries := await store.access(entry))[entry.key] != entry:
+    saved = (entries := await store.access(entry))[entry.key]
+    if saved != entry and not (saved.revoked and entry.revoked):
         raise Refused(f"somebody else has just changed {entry.key}")
     log.info("%s %s %s", entry.by, "revoked" if entry.revoked else "admitted", entry.key)
     return list(entries.values())
