@@ -30,6 +30,13 @@ def test_a_shorter_standby_is_no_good_news(ends, echoes, tmp_path):
         expect(scene, watch, kind, ends)
 
 
+def test_a_link_from_a_silent_router_counts_the_paths_of_all_ways_into_that(tmp_path):
+    drawing = Drawing().link("core B C").sites("C e# last#", 3, 2).set("core", silent=1)
+    scene = Scene(drawing.reroute("core B", "core X Y B", FOR_GOOD_S), tmp_path)
+    (watch := scene.watch()).change(scene.fail("core B"))
+    assert [(it.kind, it.paths, it.vantages) for it in watch.run(60)] == [("link_down", 18, 3)]
+
+
 def test_members_of_an_exchange_are_not_one_link(tmp_path):
     drawing = Drawing()
     for n in range(3):

@@ -12,6 +12,8 @@ from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate
 from hopfleet.lab.simulator import simulate
 from hopfleet.lab.simulator.watch import Watch
+from hopfleet.monitor.monitor import Chart
+from hopfleet.monitor.stand_ins import has_left_the_job
 from tests.monitor.scenes import FOR_GOOD_S, Scene, Sketch, next_round
 
 
@@ -44,6 +46,8 @@ def test_a_covering_prefix_ends_no_outage(tmp_path):
     later = simulate(scene.network, job, tmp_path / "second").map_dir
     assert not (watch := Watch(scene.network, job, later, events=(event,))).run(100)
     assert watch.monitor.retired == {event.subject}
+    sampled = replace(event, prefixes=2)  # and its origin is still a target
+    assert not has_left_the_job(Chart(job, later).baseline, sampled)
 
 
 @pytest.mark.parametrize(

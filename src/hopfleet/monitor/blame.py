@@ -82,8 +82,9 @@ class Blame:
         if crossing or not await self._is_still_lost(loss):
             self._acquit(loss, crossing)
             return False
+        fellows = await self._lost_alike(loss)
         if not self._failures.absorb(loss):
-            self._failures.announce(loss)
+            self._failures.announce(loss, fellows)
         return True
 
     async def _looks_like_a_failure(self, loss: Loss) -> bool:
@@ -123,6 +124,17 @@ class Blame:
             it for it in wires.into(loss.far) if identity[wires.near[it]] == identity[loss.near]
         ]
         return len(await self._sweep(twins, loss.first_seen)) < len(twins)
+
+    async def _lost_alike(self, loss: Loss) -> list[int]:
+        """A link from a silent router is one wire for each way into that. Its far address may be
+        a loopback, though, and then the others are still crossed."""
+        wires, asker = loss.wires, self._asker
+        alike = [
+            it for it in wires.into(loss.far) if it != loss.wire and loss.gap and wires.gap[it]
+        ]
+        asked = ((it, asker.present(wires.flow_hops(it))) for it in alike[:OTHER_WAYS])
+        crossing = await self._prober.tasks.gather(self._crossings.among(*each) for each in asked)
+        return [] if any(crossing) else alike
 
     async def _is_still_lost(self, loss: Loss) -> bool:
         """A silence counts only between two signs that its vantage hears."""

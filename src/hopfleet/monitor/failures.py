@@ -126,7 +126,8 @@ class Failures:
             failure.losses.append(loss)
         return bool(failure) or any(each.has_relieved(loss) for each in self._known.values())
 
-    def announce(self, loss: Loss) -> None:
+    def announce(self, loss: Loss, fellows: Sequence[int]) -> None:
+        """`fellows` are further wires of its link, whose paths count too."""
         wires, baseline, course = self._wires, self._wires.baseline, loss.courses[0]
         near, far = (
             course.before.get(course.flow_hop.hop - 1 - loss.gap),
@@ -143,7 +144,7 @@ class Failures:
         needs_near = wires.is_shared[loss.wire] or bool(loss.sightings)
         flows = self._answers(loss.wire, [*{it[:3]: it for it in flow_hops}.values()], needs_near)
         own = {loss.wire, *wires.back(loss.near, loss.far)}
-        ends = [(wires.upstream.item(each), wires.far.item(each)) for each in own]
+        ends = [(wires.upstream.item(each), wires.far.item(each)) for each in (*own, *fellows)]
         touched = self._impact.across(ends, loss.flow_hops)
         subject, times = f"link {text(near)} {text(far)}", Times(loss.last_normal, loss.first_seen)
         event = course.event(Kind.LINK_DOWN, subject, "down", times, self._prober.now, touched)

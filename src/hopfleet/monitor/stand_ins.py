@@ -60,9 +60,12 @@ def of_reroute(baseline: Baseline, witness: Witness) -> FlowHop:
 
 
 def has_left_the_job(baseline: Baseline, event: Event) -> bool:
-    """Whether no flow can stand for an outage, even after the next round."""
+    """Whether all of an outage's prefixes or vantages have, and not just its witnesses'."""
     names = {each.name for each in baseline.job.vantages}
-    kept = (it for it in event.witnesses if it.vantage in names or is_everyones(baseline, event))
+    kept = [it for it in event.witnesses if it.vantage in names or is_everyones(baseline, event)]
+    is_sample = event.prefixes > len({it.target for it in event.witnesses})
+    if kept and is_sample and (baseline.target[baseline.origin == event.asn] != NONE).any():
+        return False
     prefixes = (_of_lost(baseline, event, each).prefix for each in kept)
     return all(each == NONE or baseline.target[each] == NONE for each in prefixes)
 
