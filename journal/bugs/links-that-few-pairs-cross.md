@@ -37,3 +37,18 @@ The three tests of bundles in `tests/planner/test_links.py`. The last is expecte
 ## Cost
 
 The second row: a small round's hot load about doubles, and it can take half as long again.
+
+## Whether the harder search pays
+
+It was measured again on six new networks of 8 vantages and 300 prefixes, once each way, in virtual time. It stays: it found links on two, and lost none.
+
+| network | links with it, % | without | hot load with it | without | seconds with it | without |
+|---|--:|--:|--:|--:|--:|--:|
+| `operators` 84001 | 100 | 100 | 2,144 | 2,008 | 180 | 167 |
+| `operators` 84002 | 100 | 100 | 1,965 | 1,781 | 138 | 148 |
+| `operators` 84003 | 99.72 | 99.44 | 2,508 | 1,814 | 192 | 198 |
+| `narrow` 84001 | 100 | 100 | 2,315 | 1,965 | 220 | 199 |
+| `narrow` 84002 | 100 | 100 | 3,781 | 3,532 | 216 | 190 |
+| `narrow` 84003 | 100 | 99.37 | 2,882 | 2,326 | 244 | 163 |
+
+It sent 5 to 10% more probes. Paths were better on five, by up to 2.5 points, and 0.5 worse on one.
