@@ -32,6 +32,10 @@ Now the top hop is too.
 The new draws showed one more. A vantage passed for cut off when all five probes of its check took a short branch and met nobody, so
 the check now has a third wave.
 
+The census alone was later run on 83 networks of 400 prefixes, with 4% per-packet routers and 20% loops (`plain` 85000 to 85082). Of 33,200 ends, two were wrong and four inconclusive.
+In 85027 the router before a dark target's is a true last hop of others, so it was trusted after two replies, and five probes past it all fell silent.
+In 85033 a loop's last hop was put at a distance at which it had not answered, which the builder's verifier does not publish. Neither is mended.
+
 ## Test
 
 `tests/planner/test_odd_ends.py`: `test_a_lone_target_behind_a_rare_long_branch_has_its_true_last_hop`.
