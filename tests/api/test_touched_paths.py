@@ -1,6 +1,7 @@
 """An event is pinned only on the paths that it may have touched."""
 
 import pytest
+from msgspec.structs import replace
 
 from hopfleet.core.events import Example, Kind, Witness
 from hopfleet.events.touching import touched_pairs, with_events
@@ -72,3 +73,14 @@ def test_an_outage_at_several_edges_may_touch_further_ones(tmp_path):
     )
     map_ = sketch.build(tmp_path)
     assert with_events(map_, detailed_route(map_, "v0", prefix(4)), [event]).events
+
+
+@pytest.mark.parametrize(("lost", "is_listed"), [(2, False), (3, True)])
+def test_an_outage_spares_other_vantages_if_it_names_all_of_its_own(tmp_path, lost, is_listed):
+    (sketch := Sketch(1, vantages=4, asns=[7])).route(0, 0, [100, 200, 500])
+    sketch.join(0, 2, [120, 200])
+    witnesses = (Witness("v1", "2001:db8:1::1", 0, 3, ip(500), prefix=prefix(0)),)
+    event = change(1, kind=Kind.UNREACHABLE, asn=7, example=EXAMPLE, witnesses=witnesses)
+    map_, event = sketch.build(tmp_path), replace(event, vantages=lost, of_vantages=4)
+    route = with_events(map_, detailed_route(map_, "v2", prefix(0)), [event])
+    assert bool(route.events) == is_listed

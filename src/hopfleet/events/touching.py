@@ -80,6 +80,10 @@ class _Path:
         is_passed = self._passes(event.near)
         if event.near and not is_passed and not (event.kind in _OF_REACH and event.asn):
             return False
+        lost = {each.vantage for each in _shown(event)}
+        names_all = 0 < event.vantages <= len(lost) < event.of_vantages and not event.is_shared
+        if names_all and route.vantage not in lost and not is_passed:
+            return False
         if event.is_shared or event.prefix or not _shown(event):
             return True
         return self._is_among(event, is_passed)
