@@ -16,11 +16,13 @@ from msgspec import structs
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import NO_PREFIX, Purpose
-from hopfleet.core.probes import MAX_HOP_LIMIT, Method, Outcome, Result
+from hopfleet.core.probes import ADDRESS_UNREACHABLE, MAX_HOP_LIMIT, Method, Outcome, Result
 from hopfleet.core.tasks import Task, Work
 from hopfleet.planner import constants
 from hopfleet.planner.probing import Flow, Footprint, Prober
 from hopfleet.topology.trace import distance, is_from_host, is_hosts_own, may_be_refuser
+
+BRANCH_TRIES = 8
 
 _Test: TypeAlias = Callable[[Flow, Result], Work[bool]]
 
@@ -90,15 +92,28 @@ class Meanings:
         if hop == 1:
             return False
         if refusal.quoted_hop_limit > 1:
-            last = await self._ask(flow, hop, [(address, 1.0)], constants.DISCOVERY_S)
+            last = await self._ask_refuser(flow, refusal, hop, 1.0, constants.DISCOVERY_S)
             if _said(last) != (address, Outcome.UNREACHABLE, 1):
                 return False
-        before = await self._ask(flow, hop - 1, [(address, 0.5)], constants.REFILL_S)
+        before = await self._ask_refuser(flow, refusal, hop - 1, 0.5, constants.REFILL_S)
         if before is None or _said(before)[1:] != (Outcome.TIME_EXCEEDED, 1):
             return False
         if address is None or not may_be_refuser(before, refusal):
             return False
         return before.responder == address or not await self._lies_past(flow, address, hop - 1)
+
+    async def _ask_refuser(
+        self, flow: Flow, refusal: Result, hop: int, chance: float, wait_s: float
+    ) -> Result | None:
+        """A router that seeks a neighbour answers at both hops. So another's answer may have come
+        by a per-packet balancer's branch of another length."""
+        for _ in range(BRANCH_TRIES if refusal.code == ADDRESS_UNREACHABLE else 1):
+            answer = await self._ask(flow, hop, [(refusal.responder, chance)], wait_s)
+            if not answer or (
+                answer.responder == refusal.responder and answer.quoted_hop_limit <= 1
+            ):
+                break
+        return answer
 
     async def _lies_past(self, flow: Flow, address: Address, hop: int) -> bool:
         """Then even an Echo that it ignores draws a Time Exceeded at that hop. Without such proof,
