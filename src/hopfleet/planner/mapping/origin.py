@@ -137,22 +137,23 @@ class Origin:
 
     def _doubt_members(self) -> None:
         """A second vantage may have met a prefix's last hop at a distance that its tree lacks.
-        It is then compared again, and at that place."""
-        trees = {tree.prefix: tree for route in self.routes for tree in route.trees}
+        It is then compared with its class again, and at that place."""
+        trees = {tree.prefix: (route, tree) for route in self.routes for tree in route.trees}
+        doubted: defaultdict[Route, list[int]] = defaultdict(list)
         for prefix in self.prefixes:
             end, joined = self._crew.census.second_ends.pop(prefix, None), self._joined.get(prefix)
             if not (end and joined and end[:2] == joined[1][:2]) or prefix in trees:
                 continue
-            tree, goal = trees.get(joined[0]), self._goal(prefix)
-            if not (tree and goal) or tree.loops or end.ending is Ending.LOOP:
+            (route, tree), goal = trees.get(joined[0], (None, None)), self._goal(prefix)
+            if not (route and tree and goal) or tree.loops or end.ending is Ending.LOOP:
                 continue
             tree.refresh()
             is_odd = goal.node in tree.next and not tree.may_meet(goal.node, (end.vantage, end.hop))
             if is_odd and self._tracer.is_steady(tree, end.vantage):
                 self._ends[prefix] = end
-                self._fresh.append(prefix)
-        if self._fresh:
-            self._take_ends()
+                doubted[route].append(prefix)
+        for each in doubted.items():
+            self._work.start(self._enter(*each))
 
     async def _doubt_merge(self, recalled: Task[Route]) -> None:
         """A class of the last map may pass another's few tests, though their trees differ."""
