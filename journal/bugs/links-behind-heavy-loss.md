@@ -5,6 +5,7 @@ An independent test on networks of its own, and a review of the limits. Both are
 
 ## How it showed
 With 25% loss each way on one link, no link behind it was proved. Three looping prefixes there took 449 s and 12,800 probes, of which 9,300 were proofs. A vantage with such a link lacked its first two links.
+A network of 134 routers with 5% of its links so lossy was cancelled at 4,000 s, with 68% of its paths right and one wrong distance. Ten classes kept being traced again, and each trace repeated the proofs that had failed.
 
 ## Cause
 A proof shows that the shares of repeats which the two ends answer add up to over 1. Here they come to 1.12, which takes thousands of repeats, and a proof stops after 7 waves. Each further vantage tries again.
@@ -13,7 +14,7 @@ From half of the replies on, the packets equal those of a per-packet balancer wh
 A route that flaps within a proof gives other answers to its repeats. Only their order tells it from a balancer, and one that takes turns has runs too.
 
 ## What is left to try
-Waves without a bound while the sum stays over 1 would prove the first kind, at minutes for each link. No fix was built.
+Waves without a bound while the sum stays over 1 would prove the first kind, at minutes for each link. A retrace could keep the failures that loss caused. No fix was built.
 
 ## Test
 `test_a_link_is_proved_though_a_quarter_of_the_packets_are_lost_each_way` and `test_a_route_that_flaps_is_no_per_packet_balancer` in `tests/planner/test_proving.py` are expected to fail.

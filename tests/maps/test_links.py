@@ -5,6 +5,7 @@ import pytest
 
 from hopfleet.core.findings import Purpose
 from hopfleet.core.probes import Outcome
+from tests.support.known import known_issue
 from tests.support.maps import Sketch, path_of, short
 
 
@@ -266,6 +267,20 @@ def test_unless_it_leads_back_over_the_link_that_it_came_by(tmp_path, leads_on, 
     sketch.add("outdated", 0, next(sketch.ids))
     traces(sketch, *[[near, onward]] * 10 * leads_on, time=1.7e9)
     assert verdicts(sketch, tmp_path)[near, far, 0] == why
+
+
+@known_issue("A passing loop that few probes meet")
+def test_nor_is_a_step_a_link_by_which_a_flow_came_back_to_a_router(tmp_path):
+    """The prefix does not loop, and the first of the two answers from 2 is outdated."""
+    sketch = Sketch()
+    sketch.route(1, 0, [1, 2, 4], time=1.7e9)
+    sketch.hop(0, 0, 2, 2, time=1.7e9)
+    sketch.add("rerouted", 0, 0, next(sketch.ids))
+    for _ in range(10):
+        sketch.hop(0, 0, 3, 3, time=1.7e9 + 42)
+        sketch.hop(0, 0, 4, 2, time=1.7e9 + 42)
+    sketch.link([3, 2])
+    assert verdicts(sketch, tmp_path)[3, 2, 0] is not None
 
 
 def test_and_though_its_flow_later_takes_a_detour_for_a_while(tmp_path):
