@@ -8,10 +8,11 @@ A loop lasted some 10 s. Its way back was published as a link, and one of its re
 
 ## Cause
 - The link's flow met the far router 42 s earlier and two hops nearer. Rechecks look for one turn only within a batch of results, and that answer had been outdated since.
-- The hop was the only reply to a silence's second look. `Strays` spares those, unless they lie past the census's distance, which was another vantage's.
+- The hop was the only reply to a silence's second look. It lay within the census's distance, which was another vantage's, so `Strays` did not ask again.
 
 ## What is left to try
-The builder could doubt a pair whose only flows met its far end two hops earlier, outdated rows included, toward a prefix that does not loop. `Strays` could spare second looks only toward prefixes that loop.
+The builder could doubt a pair whose only flows met its far end two hops earlier, outdated rows included, toward a prefix that does not loop.
+Sparing second looks only toward prefixes that loop was tried, and left that hop as it was.
 
 ## Test
 `test_nor_is_a_step_a_link_by_which_a_flow_came_back_to_a_router` in `tests/maps/test_links.py` is expected to fail. The measured hop has none.
