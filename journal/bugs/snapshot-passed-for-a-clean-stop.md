@@ -8,7 +8,7 @@
 
 If the other replica was down all the while, the two disks are bit for bit those of a plain restart. But agents outlive them, and every run of the fleet makes a new edition of the inputs before it probes.
 So a leader whose agents know a lost edition compares all replicas' records. While one is away or behind, no shard starts, no map is built and the events are left alone. Then the leader steps down, and the next takes up what has come back.
-It asks by way of a third replica if need be: a tester of the fix found that one broken link held it up.
+It asks by way of a third replica if need be: a tester of the fix found that one broken link held it up (`tests/coordinator/test_detours.py`).
 With real processes, a map had 4 of 15 confirmed results before, and all of them now. etcd waits for every member anyway, so this needs `control = "embedded"`.
 
 | other way | why not |
