@@ -4,20 +4,20 @@
 `bench.drains`.
 
 ## How it shows
-On four new `small` networks (9601 to 9604), over the 100 busiest routers and 100 links of each and 2,000 pairs:
+On ten new `small` networks (9601 to 9610, of five profiles), over the 100 busiest routers and 100 links of each and 2,000 pairs:
 
-| of 126,877 stranded pairs | |
+| of 308,267 stranded pairs | |
 |---|--:|
-| with a `seen` way round | 0 |
-| with an `inferred` one | 5 |
-| in no count | 289 |
-| and others that are falsely stranded | 3,066 |
+| with a `seen` way round | 0, of 7,235 `seen` |
+| with an `inferred` one | 63 |
+| in no count | 557 |
+| and others that are falsely stranded | 4,146 |
 
 ## Causes
-The worst subjects of each kind were read.
+The worst subjects of the last two kinds were read, on three of them.
 
 - **In no count.** The router has a further address that nothing ties to the named one: no shared counter, no common source, and no common next hop.
-- **Falsely stranded,** 719 of them because an address that may be the router's is no way round. Most of those are at a link that is named by an egress, which does not tell how many links enter its router.
+- **Falsely stranded,** 404 of them because an address that may be the router's is no way round.
 - Of the others, some lack a branch that no flow of their vantage took, or have one that the map cannot follow.
 - Some are right. They cross a link's other direction, which the benchmark does not cut.
 

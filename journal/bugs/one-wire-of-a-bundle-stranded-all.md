@@ -18,7 +18,7 @@ It gives the same replies as a half-listed router on the only way, where a way r
 
 ## Test
 `test_one_of_two_links_before_a_shared_loopback_strands_nothing` in `tests/maps/test_ways_round.py`.
-`test_parallel_ways_out_into_a_loopback_are_no_way_round` now allows `inferred` at that one link, which it did not judge before the benchmark's truth became stricter.
+`test_parallel_ways_out_into_a_loopback_are_no_way_round` now allows `inferred` at that one link, which it did not judge before the benchmark's truth became stricter. Its strict form is expected to fail, and so is `test_the_listed_side_of_a_diamond_of_egresses_strands_nothing`.
 
 ## Cost
-None.
+Where there is only one wire, that `inferred` way round is false: 90 pairs on that drawing, read without the budget's identities. On four `small` networks no more were, and 624 fewer were falsely stranded.

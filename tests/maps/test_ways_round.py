@@ -21,6 +21,7 @@ from tests.support.lab import tiny
 from tests.support.maps import Sketch, ip, path_of
 
 PAIRS = 18
+NO_SIGNAL = known_issue("A drain of an unlisted router that gives no alias signal")
 OUT, MATE, OTHER = "2001:db8:e:1::1", "2001:db8:e:1::2", "2001:db8:e:2::1"
 PER_PACKET = "X", {"hashed": Hashed.PACKET}
 TRIGGERS = {"per_packet": PER_PACKET, "local": ("b", {"answers_from": "fd00::7"})}
@@ -177,7 +178,10 @@ def test_a_way_round_is_seen_only_at_what_is_known_to_be_another_router(tmp_path
     assert (way_round.seen.pairs, way_round.inferred.pairs) == (seen, 1 - seen)
 
 
-def test_parallel_ways_out_into_a_loopback_are_no_way_round(tmp_path):
+@pytest.mark.parametrize(
+    "excused", [(2, "K"), pytest.param(None, marks=NO_SIGNAL)], ids=["today", "all"]
+)
+def test_parallel_ways_out_into_a_loopback_are_no_way_round(tmp_path, excused):
     for seed in range(2):
         drawing = Drawing(seed=seed).sites("core K L edge#", targets=6).widen("K L", 2)
         drawing.sites("core M L edge#", targets=6)
@@ -193,7 +197,7 @@ def test_parallel_ways_out_into_a_loopback_are_no_way_round(tmp_path):
             found, far = tally(*verdicts), drawing.names[network.router_of(parse(names[-1]))]
             assert not found["falsely seen"], names
             # The one link into K gives the same replies as two would.
-            assert not found["falsely inferred"] or (len(names), far) == (2, "K"), names
+            assert not found["falsely inferred"] or (len(names), far) == excused, names
 
 
 @pytest.mark.parametrize("inventory", [None, {"h": [OUT]}], ids=["unlisted", "half listed"])
@@ -247,7 +251,7 @@ def test_one_of_several_ways_out_is_not_the_only_link_to_the_next_router(tmp_pat
     assert answer.pairs > answer.sole.pairs == 0
 
 
-@known_issue("A drain of an unlisted router that gives no alias signal")
+@NO_SIGNAL
 @pytest.mark.parametrize(
     ("chains", "source", "mistake"),
     [
@@ -271,3 +275,11 @@ def test_one_of_two_links_before_a_shared_loopback_strands_nothing(tmp_path):
     sketch.route(0, 1, [100, 500, 600, 400, 800])
     answer = traffic.through_link(sketch.build(tmp_path), ip(100), ip(200))
     assert (answer.sole.pairs, answer.way_round.inferred.pairs) == (0, 1)
+
+
+@NO_SIGNAL
+def test_the_listed_side_of_a_diamond_of_egresses_strands_nothing(tmp_path):
+    drawing = Drawing().sites("core b m0|m1 z edge#", targets=6)
+    network = drawing.set("m#", source=Source.TO_DESTINATION).set("m0", inventory=True).network()
+    map_ = Map(simulate(network, network.job(), tmp_path).map_dir)
+    assert not traffic.through_router(map_, map_.inventory[0].name).sole.pairs
