@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from hopfleet.core.addresses import text
+from hopfleet.core.addresses import parse, text
 from hopfleet.lab.emulator import Change, Kind, Routers
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate
@@ -148,6 +148,20 @@ def test_a_member_of_an_exchange_that_the_map_lacks_hides_no_other(tmp_path):
     after(scene, watch, scene.fail("X m0"))
     assert not next_round(watch, tmp_path) + watch.run(60)
     assert after(scene, watch, scene.fail("X m1")) == ["link_down X *"]
+
+
+def test_a_member_of_an_exchange_is_not_the_way_back_of_one_without_a_link(tmp_path, monkeypatch):
+    """A map can have the address of a member that is down."""
+    drawing = Drawing()
+    for n in range(2):
+        drawing.sites(f"core X m{n} last#", 1, 2)
+        drawing.set(f"m{n}", answers_from=f"2001:db8:ee:1:0:a506:450{n}:1")
+    scene = Scene(drawing, tmp_path)
+    wires = Chart(scene.job, scene.map).wires
+    far, into = wires.baseline.id(parse("2001:db8:ee:1:0:a506:4501:1")), wires.into
+    near = wires.near[into(far)[0]]
+    monkeypatch.setattr(wires, "into", lambda id: range(0) if id == far else into(id))
+    assert not wires.back(near, far)
 
 
 def test_a_link_that_returns_to_its_bundle_relieves_no_other(tmp_path):

@@ -106,6 +106,9 @@ class Wires:
         mates = [id for id in beside if self.are_mates(address(id), address(far))]
         returning = [id for id in self.after(far) if identity[id] == identity[near]]
         into = (wire for id in mates or returning[: len(returning) == 1] for wire in self.into(id))
+        # One that starts at the same router leads to another member of a LAN.
+        router = self.baseline.router
+        into = (it for it in into if self.upstream[it] != router[near])
         return [it for it in into if mates or identity[self.near[it]] == identity[far]]
 
     def flow_hops(self, wire: int) -> list[FlowHop]:
