@@ -5,6 +5,7 @@ Our own panel: 50 times `churn`, 160 prefixes, seed 83007, with faults, in virtu
 
 ## How it showed
 A loop lasted some 10 s. Its way back was published as a link, and one of its replies as a `measured` hop past a path's end. That map had 96.9% of its links: four at the same router were taken for `per_packet`.
+The warm round of seed 83010 has a false link across a gap, between two addresses of one router. It looks like a loop through a silent router, and was not examined.
 
 ## Cause
 - The link's flow met the far router 42 s earlier and two hops nearer. Rechecks look for one turn only within a batch of results, and that answer had been outdated since.

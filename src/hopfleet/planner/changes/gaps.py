@@ -114,7 +114,9 @@ class Gaps:
             prober.forgo(self._flow(silence, Purpose.MAP))
         prober.note("gaps", *silence[:3], heard == [])
         prober.note("silences", *silence[:-1], None)
-        if heard:  # its search may have stopped at the gap, or a watched trace may show it
+        # Its search may have stopped at the gap, or a watched trace may show it. But where its ends
+        # waver, another branch was bound to answer there.
+        if heard and silence[:3] not in self._tracer.proving.doubted:
             self._outdate([silence.prefix])
 
     async def _ask_again(self, silence: _Silence) -> list[Result] | None:
