@@ -136,6 +136,8 @@ def test_a_link_that_its_map_has_toward_one_origin_only_is_named_again(tmp_path,
     watch = later.watch(events=tuple(watch.events))
     assert not after(scene, watch)
     assert after(scene, watch, scene.fail("X m"), seconds=90) == ["link_down X m"]
+    origins = {each.prefix[:6] for each in watch.events[-1].witnesses}
+    assert len(origins) == 2, "its next failure needs both"
 
 
 def test_a_member_of_an_exchange_that_the_map_lacks_hides_no_other(tmp_path):

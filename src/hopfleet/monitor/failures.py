@@ -137,9 +137,8 @@ class Failures:
             near = baseline.address(loss.near)
         flow_hops = dict.fromkeys([course.flow_hop, *wires.flow_hops(loss.wire)])
         # One origin's outage must not hide its return.
-        flow_hops |= dict.fromkeys(
-            {baseline.origin.item(it.prefix): it for it in loss.pairs}.values()
-        )
+        pairs = *self.once_across(loss.wire), *loss.pairs
+        flow_hops |= dict.fromkeys({baseline.origin.item(it.prefix): it for it in pairs}.values())
         # Another failure may change the near router's address, so it is asked only if need be.
         needs_near = wires.is_shared[loss.wire] or bool(loss.sightings)
         flows = self._answers(loss.wire, [*{it[:3]: it for it in flow_hops}.values()], needs_near)
