@@ -29,7 +29,7 @@ Nearly every untrue silence is a true silent router at the wrong distance, after
 | an answering router also leads to an address after it, and nobody measured it toward that tree | 0.45 on ten saved maps and 0.6 on `meridian`; under 0.1 with the planner's checks |
 | the vantage met such an address after it, which the path does not expect there | about 0.25; most were already in doubt |
 
-The first needs the index's table of dead ends, which has 4.8M rows on `meridian`. The estimate leaves it out, or the sample would spare the paths that it judges.
+The first was [narrowed later](bugs/silence-before-a-heard-router-was-unknown.md). It needs the index's table of dead ends, which has 4.8M rows on `meridian`. The estimate leaves it out, or the sample would spare the paths that it judges.
 
 An address that only silent routers lead to cannot be right after an untrue silence, unless a link was missed. So meeting one now bears a silence out, and so does meeting a
 router from which the tree's measured steps lead into it. Following those steps beyond the first gained 0.2 points on eight maps, with no more untrue silences. Stray answers alone tell little: of the silences that they put in doubt on eleven maps, 98.7% were in right paths.

@@ -215,7 +215,7 @@ static Silences judge_silences(const Listing *path, const Results results[3]) {
 
     Columns doubted = silent & ~sure & from_on(1); /* the builder has judged the gateway */
     if (doubted && !is_shifted(path, tree->heard) && !is_shifted(path, base->heard))
-        doubted &= against | disputed(path) | dead | ~path->planned |
+        doubted &= against | disputed(path) | (dead & unreached) | ~path->planned |
                    (bypassed & rivalled(path, path->listed));
     return (Silences){missed & first, placed, doubted};
 }
