@@ -27,4 +27,4 @@ The drops that remain come in the first seconds, before any vantage has seen bot
 `tests/budget/test_vicinities.py`.
 
 ## Cost
-Mute addresses that seem to lie beside a tight listed router start at 40% of its slots, together. That was not measured on a whole round.
+Mute addresses that seem to lie beside a tight listed router start at 40% of its slots, together. An independent test with many such routers in other ASes took 265 s on real processes, against 125 s before. That is open.

@@ -130,7 +130,7 @@ def test_a_filtered_scouts_silence_speaks_only_for_its_own_vantage():
 
 @pytest.mark.parametrize(
     "has_wavered",
-    [True, pytest.param(False, marks=known_issue("A per-packet balancer before a dead address"))],
+    [True, pytest.param(False, marks=known_issue("Uneven branches before a dead address"))],
 )
 def test_a_silence_keeps_its_place_though_another_packet_took_a_longer_way(has_wavered):
     discovery, requests = Discovery(OUTLOOK), [Request() for _ in range(4)]
@@ -145,3 +145,14 @@ def test_a_silence_keeps_its_place_though_another_packet_took_a_longer_way(has_w
         each.done, each.value = True, Result(0, Method.UDP, TARGET, 0, 8, Outcome.UNANSWERED)
     discovery.take_hop(flow, 10)
     assert not discovery.tick(0.1)
+
+
+@known_issue("Uneven branches before a dead address")
+def test_a_long_branch_does_not_speak_for_a_flow_on_a_much_shorter_one():
+    discovery = Discovery(OUTLOOK)
+    flow = crowd(discovery)[0].flow
+    discovery.take_hop(flow, 14)
+    other = Request()
+    other.flow, other.hop_limit = Flow(flow.vantage, Method.UDP, TARGET, 1), 9
+    other.flags, other.footprint = 0, ()
+    assert discovery.holds(other)
