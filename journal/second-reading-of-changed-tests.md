@@ -145,3 +145,26 @@ These verdicts are model-labelled, by a model that wrote none of the changes. It
 | `planner/test_rerouting.py`, a second change | After an early change too, a finished tree may keep the way in between | **Weaker.** The old form passes† for the first of three early changes. The run was stopped there |
 | `shard/test_inherited_rounds.py`, `lab/test_audit_can_fail.py` | An inherited link without results is dropped. The test of the audit turns the verifier off | They follow [the verifier](bugs/links-stood-without-their-repeats.md) |
 | all others, with `faults/test_fleet.py` | | As strict, or stricter |
+
+## From ece88890 to 9883eb43
+
+These verdicts are model-labelled, by a model that wrote none of the changes. It read every changed and new test, and the changes to the README, the limits and the promises.
+† marks a single run. No test of real processes was run. The audit, the fault checkers and `.ci/` did not change.
+
+| where | change | verdict |
+|---|---|---|
+| `planner/test_links.py`, bundles that one pair crosses (22f2d035) | A passing test of 99% of the links became an expected failure | **Weaker:** it finds 209† of 218. After this reading it got a floor at that figure |
+| `maps/test_ways_round.py`, parallel ways out (9279883b) | One link may have a false `inferred` way round | **Weaker:** the old form fails†, with 90 such pairs. After this reading it became an expected failure, and the README names it |
+| `maps/test_support.py`, a diamond | Both sides are listed, for one | **Weaker:** the old input's two `seen` pairs are `inferred`†. It follows [a fix](bugs/way-round-at-a-half-listed-router.md) |
+| `planner/test_last_map_forecasts.py` | A warm round may search 1.2 times as much as a cold one, for half | A speed pin, with [both figures](bugs/warm-rounds-missed-new-links.md). A missed link must now be found in one round, for eight |
+| `planner/test_allowance.py` | The middle case has a load of 170 s, for 6 | It follows [the price by load](bugs/links-that-few-pairs-cross.md). The old form fails† |
+| `planner/test_proving.py`, `shard/test_rounds.py` | Two more probes before a proof is reopened. Shards also send gateway samples | They follow fixes, and are still exact otherwise |
+| `coordinator/test_copies.py`, a frozen replica | The mock says that it is silent | Nothing tested the real verdict. `test_detours.py` now does |
+| `fleet/test_upkeep.py`, a growth | It waits for the stored lists before the last `grow` | A further wait, since the status now lists newcomers sooner. Faults and assertions are unchanged |
+| `bench/drains.py` | The only wire between two routers is cut whatever address answers | A truer reference. It finds more false ways round, and fewer falsely stranded pairs |
+| `maps/test_changed_pairs.py`, `monitor/test_overlaps.py`, `planner/test_past_targets.py`, `aliases/test_false_aliases.py`, `budget/test_gateways.py` | Expected failures now pass | Their inputs and assertions are kept. The last has a mock for its prober |
+| `budget/test_{guesses,second_rounds,calendar}.py`, `shard/test_rounds.py`, `aliases/test_hosts.py`, `planner/test_rerouting.py` | What the section above found weaker | Three are restored, two are back as expected failures, and the last has a new test of early changes |
+| all others | | As strict, or stricter |
+
+Nine new tests were run on the source of ece88890, and six fail† there. The three that pass came with 6eadfeb7, and no bug's entry names them as its test.
+The new known issues describe what is wrong and have expected failures. No promise became weaker.
