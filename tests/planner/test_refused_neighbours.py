@@ -8,6 +8,7 @@ from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Filter
 from hopfleet.maps.explain import detailed_route
 from hopfleet.maps.reader import Map
+from tests.support.known import known_issue
 from tests.support.scripted import Round
 
 
@@ -23,3 +24,11 @@ def test_a_filter_that_passes_only_the_target_is_no_pairs_ending(tmp_path, wall)
     drawing = Drawing(4).sites("core wall# a#|b# edge#", 3, 3, [Fate.ANSWERS])
     drawing.set(wall, filters=Filter.LISTED_ONLY | Filter.REJECTS)
     assert endings(drawing, tmp_path) == {(v, "reached") for v in range(4)}
+
+
+@known_issue("The estimate behind a filter that passes only the targets")
+def test_the_estimate_holds_the_truth_there(tmp_path):
+    drawing = Drawing(4).sites("core wall# a# edge#", 12, 3, [Fate.ANSWERS])
+    network = drawing.set("wall#", filters=Filter.LISTED_ONLY | Filter.REJECTS).network()
+    score = Round(network, network.job(), tmp_path).score
+    assert score.honesty.path_accuracy.holds, score.render()
