@@ -14,6 +14,7 @@ from hopfleet.lab.emulator.tables import Fate, Filter, Hashed, Quirk, Source
 from hopfleet.planner.census.trace import Trace
 from hopfleet.planner.probing import Flow
 from hopfleet.topology.loops import readings
+from hopfleet.topology.trace import WayBack
 from tests.support.census import Count
 from tests.support.graphs import address
 
@@ -262,3 +263,11 @@ def test_a_few_ends_make_a_loops_router_new_only_at_the_same_hop(ends_at_c, last
     trace.turn = range(4, 6)
     ends = defaultdict(Counter, {address("c"): Counter(ends_at_c)})
     assert readings(trace, ends.__getitem__)[0] == last
+
+
+def test_many_ends_as_far_away_as_the_router_before_a_loop_bear_out_the_way_back():
+    trace = Trace(Flow(0, Method.UDP, address("target"), 0))
+    trace.routers = {3: address("a"), 5: address("c"), 7: address("c")}
+    trace.turn, trace.way_back = range(4, 6), WayBack.LIKELY
+    ends = defaultdict(Counter, {address("c"): Counter([3] * 30)})
+    assert readings(trace, ends.__getitem__)[0] == 3

@@ -52,7 +52,9 @@ def readings(trace: Trace, ends_at: EndsAt) -> list[int]:
     if (is_way_back := _is_way_back(trace)) is not None:
         return [earlier[-1] if is_way_back else last]
     ends_at_c, before = ends_at(routers[last]), earlier[-1]
-    is_new = last in ends_at_c or ends_at_c.total() >= USUAL_ENDS
+    # Ends as far away as `a` bear out probes that found both on one router.
+    agreeing = ends_at_c[before] * (trace.way_back is WayBack.LIKELY)
+    is_new = last in ends_at_c or ends_at_c.total() - agreeing >= USUAL_ENDS
     is_new |= trace.way_back is WayBack.APART
     is_way_back = not is_new or (_fits(trace) and bool(ends_at(routers[before])))
     return [before, last] if is_way_back else [last, before]
