@@ -214,8 +214,10 @@ static Silences judge_silences(const Listing *path, const Results results[3]) {
     sure |= (base->placed | (base->missed & inner)) & ~(against | grafted | later);
 
     Columns doubted = silent & ~sure & from_on(1); /* the builder has judged the gateway */
+    /* A flow may have ended there, unless the pair has met a later router just where expected. */
+    dead &= from_on(run_at(path->cells, furthest_hop(fitting)).stop);
     if (doubted && !is_shifted(path, tree->heard) && !is_shifted(path, base->heard))
-        doubted &= against | disputed(path) | (dead & unreached) | ~path->planned |
+        doubted &= against | disputed(path) | dead | ~path->planned |
                    (bypassed & rivalled(path, path->listed));
     return (Silences){missed & first, placed, doubted};
 }
