@@ -41,7 +41,7 @@ from hopfleet.api.answers import (
     Versions,
 )
 from hopfleet.api.watchdog import watched
-from hopfleet.core.errors import HopfleetError, InputError
+from hopfleet.core.errors import OUT_OF_TIME, HopfleetError, InputError
 from hopfleet.core.events import Event
 from hopfleet.core.orders import Obeyed
 from hopfleet.core.staging import new_directory
@@ -370,7 +370,7 @@ class Client:
             try:
                 return self._attempt(url, route, take, body, is_last_chance)
             except (Unavailable, NotFound) as error:
-                if isinstance(error, NotFound) and not is_known:
+                if (isinstance(error, NotFound) and not is_known) or str(error) == OUT_OF_TIME:
                     raise
                 if isinstance(error, _Silent) and not is_last_chance:
                     due.append(url)

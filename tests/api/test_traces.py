@@ -2,19 +2,24 @@
 
 import subprocess
 import sys
+from functools import partial
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
 
 from hopfleet.api import live
 from hopfleet.api.backend import SavedMaps
-from hopfleet.client import Client
+from hopfleet.client import Client, Unavailable
+from hopfleet.coordinator.backend import FleetBackend
 from hopfleet.core import addresses
+from hopfleet.core.errors import OUT_OF_TIME, HopfleetError, InputError
 from hopfleet.core.events import Example, Kind
 from hopfleet.core.findings import Ending
 from hopfleet.core.probes import Method, Outcome, Result
 from hopfleet.inputs.fields import parse_prefix
+from hopfleet.net import Refused
 from hopfleet.shard.live import _assuming_silence
 from tests.support.events import change
 from tests.support.maps import Sketch, ip, prefix
@@ -182,3 +187,31 @@ def test_another_prefixs_last_hop_is_not_as_mapped(serve, credentials, tmp_path)
     sketch.add("siblings", 30, 50, True)
     answering(backend := SavedMaps([sketch.build(tmp_path).directory]), 1, 2, 50)
     assert Client(serve(backend), credentials).trace("v0", prefix(0)).changes == ["branch"]
+
+
+def test_an_early_end_that_could_not_be_made_sure_of_is_no_change(url, fleet, credentials):
+    async def trace(vantage, target, look):
+        if not look:
+            raise HopfleetError(OUT_OF_TIME)
+        flow = SimpleNamespace(method=Method.UDP, target=target, number=0)
+        return _assuming_silence(flow, (await whole(vantage, target, look))[:2], 2 + look)
+
+    answering(fleet, 1, 2, 7, 8)
+    whole, fleet.trace = fleet.trace, trace
+    found = Client(url, credentials).trace("v0", prefix(1))
+    assert (found.provisional, found.changes) == (True, ["unconfirmed"])
+
+
+@pytest.mark.parametrize(
+    ("said", "error"), [(OUT_OF_TIME, Unavailable), ("it is on the blocklist", InputError)]
+)
+def test_a_trace_that_ran_out_of_time_is_not_the_callers_mistake(
+    url, fleet, credentials, said, error
+):
+    shards = SimpleNamespace(
+        _ask_for_shard=AsyncMock(), _trace=AsyncMock(side_effect=Refused(said))
+    )
+    fleet.trace = partial(FleetBackend.trace, shards)
+    with pytest.raises(error, match=said):
+        Client([url, url], credentials).trace("v0", prefix(1))
+    assert shards._trace.await_count == 1  # every replica would ask the same shard

@@ -31,7 +31,8 @@ def compare(
     if trace.ending == route.ending == "reached" and not is_there:
         found = found or _by_length(first_turn, trace, route)
     found = found or _by_interfaces(expired, route)
-    found += _by_ending(trace, route, is_probed, is_there)
+    if ending := _by_ending(trace, route, is_probed, is_there):
+        found += ["unconfirmed"] if trace.provisional else ending
     is_unseen = strangers or not is_there or _lacks_a_reply(expired, route, is_link)
     has_unknown = route.status != "traced" or any(at.evidence == "unknown" for at in route.hops)
     if has_unknown or not route.hops or (is_unseen and not found):

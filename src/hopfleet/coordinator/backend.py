@@ -19,7 +19,7 @@ from hopfleet.coordinator.view import ASK_TIMEOUT_S, View
 from hopfleet.core import addresses
 from hopfleet.core.access import Entry
 from hopfleet.core.bookings import TRACE_TIMEOUT_S
-from hopfleet.core.errors import InputError
+from hopfleet.core.errors import OUT_OF_TIME, HopfleetError, InputError
 from hopfleet.core.events import Monitoring
 from hopfleet.core.orders import Obeyed, Order
 from hopfleet.core.probes import Result
@@ -126,4 +126,4 @@ async def _patiently(attempt: Callable[[], Awaitable[T]]) -> T:
             await asyncio.sleep(RETRY_S)
         return await attempt()
     except Refused as error:
-        raise InputError(str(error)) from None
+        raise (HopfleetError if str(error) == OUT_OF_TIME else InputError)(str(error)) from None

@@ -25,7 +25,7 @@ from hopfleet.coordinator.reporting import FleetSink
 from hopfleet.coordinator.state import KEEPER, KEEPERS, STANDBY, Duty, Phase, Seat
 from hopfleet.core._heap import use_huge_pages
 from hopfleet.core.bookings import TRACE_TIMEOUT_S, Slots
-from hopfleet.core.errors import HopfleetError, InputError, complaint
+from hopfleet.core.errors import OUT_OF_TIME, HopfleetError, InputError, complaint
 from hopfleet.core.findings import Findings
 from hopfleet.core.job import Job
 from hopfleet.core.probes import Ask, Grant, Result
@@ -376,7 +376,7 @@ class _ShardRole(_Role):
         while not results.done and monotonic() < deadline:
             await asyncio.sleep(TICK_S)
         self._traces -= 1
-        verdict = results.value if results.done else HopfleetError("the trace did not end in time")
+        verdict = results.value if results.done else HopfleetError(OUT_OF_TIME)
         if not isinstance(verdict, HopfleetError):
             return verdict
         if monotonic() + TERM_S < deadline:  # or it is too late for another try

@@ -1,5 +1,8 @@
 """Errors that are the user's to fix."""
 
+# A shard's last word on a live trace. It is no fault of the request, nor of one replica.
+OUT_OF_TIME = "the trace did not end in time"
+
 
 class HopfleetError(Exception):
     """A failure with a message fit to show without a traceback."""

@@ -6,7 +6,7 @@ from itertools import takewhile
 
 from hopfleet.core.addresses import text
 from hopfleet.core.bookings import LONE_TRACE_S, TRACE_TIMEOUT_S
-from hopfleet.core.errors import HopfleetError
+from hopfleet.core.errors import OUT_OF_TIME, HopfleetError
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Future
 from hopfleet.planner.constants import DISCOVERY_S, LONG_LOOK, LONGEST_PATH
@@ -55,7 +55,7 @@ async def trace_live(
             return HopfleetError(f"the agent of {name} is down")
         heard = flow.results.values()
         if len(heard) < 2 or any(each.responder for each in heard):
-            return HopfleetError("the trace did not end in time")
+            return HopfleetError(OUT_OF_TIME)
     except _Unsent:
         if flow.target in turns.prober.blocklist:
             return HopfleetError(f"{text(flow.target)} is on the blocklist")
