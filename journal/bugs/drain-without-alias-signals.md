@@ -25,6 +25,11 @@ The worst subjects of the last two kinds were read, on three of them.
 Two ingresses of one router, each with its own next hop, give the same replies as two routers. Two routers before one loopback give the same as one router with two links into it.
 Only alias probes or the inventory tell these apart. The first case has no sign at all, and in the second the drain warns and names the address.
 
+## Fix
+The drain says so. `untied` names each drained router that is unlisted and gives no alias signal, as its other addresses are then unknown.
+`sole_undecided` counts the stranded pairs whose only other branch is across an unconfirmed alias. They stay among the stranded: to miss a router that answers from two egresses is the worse mistake.
+That covers the listed side of a diamond of egresses, which an independent test found falsely stranded: all 18 of its pairs are undecided.
+
 ## Tried and failed
 Counting a pair with a branch that cannot be followed as "not looked for" moved 92 of 938 falsely stranded pairs there. Half of the truly stranded ones are there too, so it tells little.
 [Earlier attempts](way-round-through-the-same-router.md) to tie more addresses doubled the falsely stranded pairs.
@@ -33,4 +38,5 @@ Counting a pair with a branch that cannot be followed as "not looked for" moved 
 [Pairs' own ways](crossing-missed-a-pairs-own-way.md) were left out of exact counts. The benchmark now cuts the only wire between two routers whatever address answers behind it, which showed false ways round at [links into an egress](way-round-at-a-half-listed-router.md).
 
 ## Test
-`test_a_drain_is_right_without_alias_signals` in `tests/maps/test_ways_round.py` is expected to fail.
+`test_a_stranding_that_rests_on_an_unconfirmed_alias_is_counted_apart` and `test_a_drain_says_of_which_routers_it_cannot_know_all_addresses` in `tests/maps/test_ways_round.py`.
+`test_a_drain_is_right_without_alias_signals` asks for the true counts, and is expected to fail.

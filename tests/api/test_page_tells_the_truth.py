@@ -91,3 +91,15 @@ def test_a_map_that_is_pruned_while_it_is_open_is_put_away(page, serve, maps, tm
     shutil.rmtree(backend._maps.pop(1)[1])
     expect(page.locator("#no-map")).to_contain_text("Map 1 is not kept here")
     expect(page.locator("#path")).to_be_empty()
+
+
+def test_a_router_has_the_events_at_its_other_addresses(page, serve, fleet, tmp_path):
+    (sketch := Sketch(2, vantages=1, inventory={"h": [200, 220]})).route(0, 0, [100, 200, 900])
+    sketch.route(0, 1, [100, 300, 210, 800])
+    sketch.add("identities", 210, 200)
+    sketch.add("hosts", 200, 200)
+    backend = SavedMaps([sketch.build(tmp_path).directory])
+    backend.events = fleet.events
+    fleet.report(*(change(n, near=ip(300), far=ip(n)) for n in (210, 220, 800)))
+    page.goto(f"{serve(backend)}/#router=h")
+    expect(page.locator("#router-events")).to_contain_text("2 events have touched this router")

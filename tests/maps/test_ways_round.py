@@ -11,7 +11,7 @@ from hopfleet.core.findings import Signals
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Hashed, Source
 from hopfleet.lab.simulator import simulate
-from hopfleet.maps import render, traffic
+from hopfleet.maps import render, traffic, words
 from hopfleet.maps.drains import usage
 from hopfleet.maps.explain import detailed_route
 from hopfleet.maps.index import Identities
@@ -283,3 +283,49 @@ def test_the_listed_side_of_a_diamond_of_egresses_strands_nothing(tmp_path):
     network = drawing.set("m#", source=Source.TO_DESTINATION).set("m0", inventory=True).network()
     map_ = Map(simulate(network, network.job(), tmp_path).map_dir)
     assert not traffic.through_router(map_, map_.inventory[0].name).sole.pairs
+
+
+@pytest.mark.parametrize("most_paths", [usage.MAX_PATHS, 0], ids=["exact", "estimate"])
+@pytest.mark.parametrize(("listed", "undecided"), [("m0", PAIRS), ("m#", 0)])
+def test_a_stranding_that_rests_on_an_unconfirmed_alias_is_counted_apart(
+    tmp_path, monkeypatch, most_paths, listed, undecided
+):
+    monkeypatch.setattr(usage, "MAX_PATHS", most_paths)
+    drawing = Drawing().sites("core b m0|m1 z edge#", targets=6)
+    network = drawing.set("m#", source=Source.TO_DESTINATION).set(listed, inventory=True).network()
+    map_ = Map(simulate(network, network.job(), tmp_path).map_dir)
+    answer = traffic.through_router(map_, map_.inventory[0].name)
+    assert answer.sole.pairs == answer.doubts.sole_undecided == undecided
+    said = f"{undecided} stranded paths {words.UNDECIDED}"
+    assert any(said in line for line in render.traffic(answer)) == bool(undecided)
+
+
+def test_a_drain_says_of_which_routers_it_cannot_know_all_addresses(tmp_path):
+    (sketch := Sketch(1, vantages=1, inventory={"h": [200]})).route(0, 0, [100, 200, 300, 400, 900])
+    sketch.add("aliases", 300, Signals.COUNTER, None)
+    sketch.add("aliases", 400, Signals.RANDOM_IDS, None)
+    routers, links = ["h", ip(300), ip(400), "2001:db8:aaaa::/48"], [(ip(100), "h")]
+    answer = traffic.drain(sketch.build(tmp_path), routers, links)
+    assert answer.doubts.untied == [ip(400), ip(100)]
+    assert f"{ip(400)}: {words.UNTIED}" in render.drain(answer)
+
+
+@pytest.mark.parametrize("most_paths", [usage.MAX_PATHS, 0], ids=["exact", "estimate"])
+def test_the_drain_of_an_as_counts_apart_the_paths_that_may_pass_it_unseen(
+    tmp_path, monkeypatch, most_paths
+):
+    monkeypatch.setattr(usage, "MAX_PATHS", most_paths)
+    sketch = Sketch(6, vantages=1, asns=[64500, 64500, 64501, 64502, 64503, 64502])
+    a, c, d, e = (f"2001:db8:{n}:f::" for n in (1, 3, 4, 5))  # each in a target's block
+    start = [d + "1", d + "11"]
+    sketch.route(0, 0, [*start, a + "1", a + "11"])
+    sketch.route(0, 1, start)  # dark behind a silent router
+    sketch.route(0, 2, [*start, None, c + "1", c + "11"])
+    sketch.route(0, 3, [*start, None, d + "21", d + "31"])  # silent within one AS
+    sketch.route(0, 4, [*start, e + "1", e + "11"])
+    sketch.route(0, 5, start)
+    answer = traffic.through_router(sketch.build(tmp_path), "AS64500")
+    assert (answer.pairs, answer.doubts.pairs_unseen) == (1, 2)
+    assert f"cannot tell of {'about ' * (not most_paths)}2 more paths {words.UNSEEN}" in (
+        render.traffic(answer)
+    )

@@ -129,6 +129,7 @@ class Neighbourhood(msgspec.Struct):
     outgoing: list[Link]
     map: int = 0
     partial: bool = False
+    aliases: list[str] = []  # further addresses: listed and not seen, or unconfirmed
 
 
 class Share(msgspec.Struct):
@@ -156,13 +157,16 @@ class WayRound(msgspec.Struct):
 
 
 class Doubts(msgspec.Struct):
-    """What the map cannot tell. None of these pairs is in the answer's other counts."""
+    """What the map cannot tell. Only `sole_undecided` has pairs of the answer's other counts."""
 
     unmet: list[str] = []  # the named routers that no trace met; any pair may cross those
     aliases: list[str] = []  # unconfirmed addresses that may be the named routers'
     pairs_by_alias: int = 0  # that cross if they are
     sole_by_alias: int = 0  # those of them with no other known branch
     pairs_unknown: int = 0  # further ones, a part of whose path is unknown
+    pairs_unseen: int = 0  # further ones that may pass a named AS, though they show no router of it
+    sole_undecided: int = 0  # the `sole` pairs that have a way round if those aliases are false
+    untied: list[str] = []  # the named routers whose further addresses nothing would show
 
 
 class Traffic(Users):

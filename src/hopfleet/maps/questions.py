@@ -33,6 +33,7 @@ def neighbourhood(map_: Map, name_or_address: str) -> Neighbourhood:
     router = map_.router_id(name_or_address)
     table, links = map_.index.addresses, map_.index.links
     own = table.router == router
+    may_be_own = map_.possible_routers == map_.possible_routers[router]
     (itself,) = map_.interfaces(np.array([router]))
     last_hops = map_.index.prefixes.last_hop[is_traced(map_.index.prefixes.ending)]
     return Neighbourhood(
@@ -43,6 +44,7 @@ def neighbourhood(map_: Map, name_or_address: str) -> Neighbourhood:
         last_hop_of=int(own[last_hops[last_hops != NONE]].sum()),
         incoming=map_.links(map_.physical_links(own[links.far])),
         outgoing=map_.links(map_.physical_links(own[links.near])),
+        aliases=map_.texts(np.flatnonzero(may_be_own & ~(own & table.seen))),
         **map_.source,
     )
 

@@ -156,13 +156,20 @@ def doubts(answer: answers.Traffic) -> Iterator[str]:
     found, about = answer.doubts, "about " * (not answer.exact)
     for name in found.unmet if answer.pairs else [answer.subject]:
         yield f"{name}: no trace met it, so the map cannot tell what crosses it"
+    for name in found.untied:
+        yield f"{name}: {words.UNTIED}"
     if found.aliases:
         yield f"unconfirmed aliases, which count as no way round: {' '.join(found.aliases)}"
+    if found.sole_undecided:
+        paths = counted(found.sole_undecided, "stranded path")
+        yield f"cannot tell of {about}{paths} {words.UNDECIDED}"
     if found.pairs_by_alias:
         paths, sole = counted(found.pairs_by_alias, "more path"), f"{found.sole_by_alias:,}"
         yield f"cannot tell of {about}{paths} across such aliases, {sole} with no other way"
     if found.pairs_unknown:
         yield f"cannot tell of {about}{counted(found.pairs_unknown, 'more path')} with unknown hops"
+    if found.pairs_unseen:
+        yield f"cannot tell of {about}{counted(found.pairs_unseen, 'more path')} {words.UNSEEN}"
     yield source(answer.map, answer.partial)
 
 

@@ -11,7 +11,17 @@ from hopfleet.core.errors import InputError
 from hopfleet.maps.answers import Doubts, Drain, Pair, Share, Traffic, Users, WayRound
 from hopfleet.maps.arrays import Array
 from hopfleet.maps.drains.naming import Ends, named_subject
-from hopfleet.maps.drains.subjects import ANY, BY_ALIAS, REVERSE, SEEN_ROUND, SOLE
+from hopfleet.maps.drains.subjects import (
+    ANY,
+    BY_ALIAS,
+    REVERSE,
+    SEEN_ROUND,
+    SOLE,
+    SOLE_BY_ALIAS,
+    UNDECIDED,
+    UNSEEN,
+    UNTOLD,
+)
 from hopfleet.maps.drains.usage import Counts, count
 from hopfleet.maps.listing import matching_names, matching_prefixes
 from hopfleet.maps.reader import Map
@@ -51,9 +61,9 @@ def count_link(map_: Map, near: str, far: str, exact: bool = False) -> Counts:
 def count_all(map_: Map, routers: Sequence[str], links: Sequence[Ends], exact: bool) -> Counts:
     if not 0 < len(routers) + len(links) <= MAX_DRAINED:
         raise InputError(f"a drain takes from 1 to {MAX_DRAINED:,} routers and links")
-    subject, unmet, aliases = named_subject(map_, routers, links)
+    subject, unmet, aliases, untied = named_subject(map_, routers, links)
     counts = count(map_.index, len(map_.vantages), subject, exact)
-    return replace(counts, unmet=unmet, aliases=aliases)
+    return replace(counts, unmet=unmet, aliases=aliases, untied=untied)
 
 
 def listed_drain(
@@ -100,17 +110,23 @@ def listed(
         *(each[ANY] - np.minimum(each[SOLE] + each[SEEN_ROUND], each[ANY]) for each in tables)
     )
     way_round = WayRound(seen, inferred, unsearched)
+    totals = counts.by_vantage.sum(axis=1).tolist()
     return Traffic(
         **asdict(some),
         subject=subject,
         exact=counts.sole is not None,
         sole=sole,
         way_round=way_round,
-        reverse=int(counts.by_vantage[REVERSE].sum()),
+        reverse=totals[REVERSE],
         doubts=Doubts(
-            list(counts.unmet),
-            list(counts.aliases),
-            *counts.by_vantage[BY_ALIAS:].sum(axis=1).tolist(),
+            unmet=list(counts.unmet),
+            aliases=list(counts.aliases),
+            untied=list(counts.untied),
+            pairs_by_alias=totals[BY_ALIAS],
+            sole_by_alias=totals[SOLE_BY_ALIAS],
+            pairs_unknown=totals[UNTOLD],
+            pairs_unseen=totals[UNSEEN],
+            sole_undecided=totals[UNDECIDED],
         ),
         **map_.source,
     )

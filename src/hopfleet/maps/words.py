@@ -2,6 +2,9 @@
 
 PARTIAL = "which is partial: its round was cancelled, or met an outage"
 BORROWED = ", as seen from another vantage"
+UNTIED = "it is unlisted and gives no alias signal, so the map cannot tell of its other addresses"
+UNDECIDED = "whose only other branch is across such an alias"
+UNSEEN = "that lead into that AS, or are silent between two ASes"
 SCOPES = {"prefix": "this prefix", "tree": "its tree", "other_trees": "other trees"}
 ENDINGS = {
     "reached": "the target answered",

@@ -4,7 +4,7 @@ import { html, note, stat } from "./dom.js";
 import { count, percent, plural } from "./format.js";
 import { tabs } from "./lists.js";
 import { pathLink, routerLink, vantageLink } from "./place.js";
-import { PARTIAL } from "./words.js";
+import { PARTIAL, UNDECIDED, UNTIED } from "./words.js";
 
 const SIDES = [
   ["vantages", "vantage_count", "Vantage", vantageLink],
@@ -45,8 +45,10 @@ export function drawCrossing(traffic, ask) {
 }
 
 const drawDoubts = ({ doubts, map, partial }) => [
+  doubts.untied.map((name) => note(`${name}: ${UNTIED}.`)),
   doubts.aliases.length > 0 &&
     note("Unconfirmed aliases, which count as no way round:", doubts.aliases.map((each) => [" ", routerLink(each)])),
+  doubts.sole_undecided > 0 && note(`The map cannot tell of ${plural(doubts.sole_undecided, "stranded path")} ${UNDECIDED}.`),
   doubts.pairs_by_alias > 0 &&
     note(
       `The map cannot tell of ${plural(doubts.pairs_by_alias, "more path")} across such aliases, `,

@@ -116,7 +116,8 @@ export const drawWarning = (touching, what) =>
     touching.slice(-MAX_WARNINGS).map((each) => html("div", {}, clock(each.first_seen), " ", chip(each), " ", where(each))),
   );
 
-export const touchingRouter = (manifest, { interfaces }) =>
-  events.filter(
-    ({ near, far, confirmed }) => confirmed >= manifest.started && interfaces.some(({ address }) => [near, far].includes(address)),
-  );
+/** An event names a router by the address at which its own flows entered that. */
+export function touchingRouter(manifest, { interfaces, aliases }) {
+  const own = new Set([...interfaces.map(({ address }) => address), ...aliases]);
+  return events.filter(({ near, far, confirmed }) => confirmed >= manifest.started && (own.has(near) || own.has(far)));
+}

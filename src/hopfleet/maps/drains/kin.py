@@ -33,6 +33,11 @@ class Kin:
         is_apart &= ~self._sharing(own, links.near, links.far) & ~self._is_egress
         return np.asarray(self._alike(own) & ~(is_apart & ~self._is_egress[own].any()))
 
+    def would_tie(self, own: Array) -> bool:
+        """Whether the inventory or alias probes would show further addresses of their router."""
+        is_told = self._signals[own] & (Signals.COUNTER | Signals.COMMON_SOURCE) != 0
+        return bool((is_told | ~self._is_unlisted[own]).any())
+
     def tells_links_apart(self, before: Array, far: int) -> bool:
         """Whether another address of `far`'s router may mean another link from these. An egress
         does not tell how its router was entered, but several egresses before it do."""

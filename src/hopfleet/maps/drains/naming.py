@@ -12,6 +12,7 @@ from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import Array, distinct
 from hopfleet.maps.drains.kin import Kin
 from hopfleet.maps.drains.subjects import Part, Subject
+from hopfleet.maps.drains.unseen import Unseen
 from hopfleet.maps.reader import Map
 from hopfleet.maps.wires import Wires
 
@@ -30,7 +31,7 @@ class Names:
 
     def addresses(self, name: str) -> Array:
         """Those of a router, of an AS's routers or within a block, with all reply sources."""
-        if not self._is_group(name):
+        if not self.is_group(name):
             own = np.flatnonzero(self._router == self._router[self._map.router_id(name)])
             own = self._kin.with_twins(own) if self._kin else own
         elif number := _AS.fullmatch(name):
@@ -53,14 +54,14 @@ class Names:
     def link(self, near: str, far: str) -> list[Part]:
         """In both directions. Where `far` is an address, it means that one interface."""
         before = self.addresses(near)
-        is_one = not (far in self._listed or self._is_group(far))
+        is_one = not (far in self._listed or self.is_group(far))
         if is_one and self._kin:
             is_one = self._kin.tells_links_apart(before, self._map.address_id(far))
         after = np.array([self._map.address_id(far)]) if is_one else self.addresses(far)
         there = self.between(before, after)
         back = (
             self._wires.back(before, after)
-            if not self._is_group(far)
+            if not self.is_group(far)
             else self.between(after, before)
         )
         if not (len(there) or len(back)):
@@ -83,7 +84,7 @@ class Names:
         for far, start, stop in zip(links.far[rows][:, None], *bounds, strict=True):
             yield Part(far, order[start:stop], is_back)
 
-    def _is_group(self, name: str) -> bool:
+    def is_group(self, name: str) -> bool:
         return name not in self._listed and bool("/" in name or _AS.fullmatch(name))
 
     @cached_property
@@ -101,12 +102,13 @@ class Named(NamedTuple):
     subject: Subject
     unmet: list[str]  # the routers that answered no trace
     aliases: list[str]  # further addresses that may be the subject's
+    untied: list[str]  # the routers whose further addresses nothing would show
 
 
 def named_subject(map_: Map, routers: Sequence[str], links: Sequence[Ends]) -> Named:
     index = map_.index
-    kin = Kin(index, map_.possible_routers)
-    sure, wide = (Names(map_, each).subjects(routers, links) for each in (None, kin))
+    names, kin = Names(map_), Kin(index, map_.possible_routers)
+    sure, wide = (each.subjects(routers, links) for each in (names, Names(map_, kin)))
     is_met = index.replies.counts(len(index.addresses.router)) > 0
     others = np.setdiff1d(_addresses_of(wide), _addresses_of(sure))
     aliases = map_.texts(others[is_met[others]])
@@ -117,7 +119,11 @@ def named_subject(map_: Map, routers: Sequence[str], links: Sequence[Ends]) -> N
     is_kin = kin.possible(ends[is_met[ends]])
     fars = np.array([part.far[0] for part in sure if part.near is not None], np.int64)
     is_twin = np.isin(np.arange(len(is_kin)), kin.with_twins(fars))
-    return Named(Subject(index, sure, wider, is_kin, is_twin), unmet, aliases)
+    asns = [int(name[2:]) for name in routers if names.is_group(name) and "/" not in name]
+    subject = Subject(index, sure, wider, is_kin, is_twin, Unseen(map_, asns) if asns else None)
+    single = dict.fromkeys([*routers, *(near for near, _ in links)])
+    untied = [n for n in single if not (names.is_group(n) or kin.would_tie(names.addresses(n)))]
+    return Named(subject, unmet, aliases, untied)
 
 
 def _addresses_of(parts: Sequence[Part]) -> Array:

@@ -19,6 +19,7 @@ from hopfleet.maps.drains.subjects import (
     ROWS,
     SEEN_ROUND,
     SOLE,
+    UNDECIDED,
     UNSEARCHED,
     Subject,
     mask,
@@ -51,6 +52,7 @@ def _tidy(estimates: Array, seen: Array, most: int) -> Array:
     counts = estimates.round().clip(0, most)
     nested = [ANY, SOLE, UNSEARCHED]
     counts[nested] = np.minimum.accumulate(counts[nested])
+    counts[UNDECIDED] = np.minimum(counts[UNDECIDED], counts[SOLE])
     counts[SEEN_ROUND] = np.minimum(counts[SEEN_ROUND], counts[ANY] - counts[SOLE])
     return counts
 
@@ -160,7 +162,7 @@ class _Tally:
         pairs, uses = weights * self._members[trees], self._uses(vantages, trees)
         for counts, ids in (self.by_vantage, vantages), (self.by_tree, trees):
             drawn = np.maximum(np.bincount(ids, pairs, counts.shape[1]), 1)
-            for row in SOLE, UNSEARCHED, REVERSE:
+            for row in SOLE, UNSEARCHED, REVERSE, UNDECIDED:
                 counts[row] = counts[ANY] * np.bincount(ids, pairs * uses[row], len(drawn)) / drawn
 
     def _shared(self, vantages: Array, trees: Array) -> Array:

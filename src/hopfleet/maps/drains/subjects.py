@@ -1,6 +1,6 @@
 """Some routers and links: whether a pair's branches pass them, and whether they all do."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import cached_property
 from typing import NamedTuple
 
@@ -15,11 +15,13 @@ from hopfleet.maps.inference.walk import UNKNOWN, as_cells, chunks, is_complete
 from hopfleet.topology.rules import flows_needed
 
 # The rows of what is counted: pairs with a branch across; with no other; with no other looked for;
-# with a way round that a flow of their own took; and with only a way back across. Then, of the
-# others: those that cross if some unconfirmed aliases are true; that then have no other way; and
-# the rest whose path is not known in full.
-ROWS = 8
-ANY, SOLE, UNSEARCHED, SEEN_ROUND, REVERSE, BY_ALIAS, SOLE_BY_ALIAS, UNTOLD = range(ROWS)
+# with a way round that a flow of their own took; with only a way back across; and the sole ones
+# that have another if some unconfirmed aliases are false. Then, of the others: those that cross if
+# these are true; that then have no other way; whose path is not known in full; and the rest that
+# may pass a drained AS unseen.
+ROWS = 10
+ANY, SOLE, UNSEARCHED, SEEN_ROUND, REVERSE, UNDECIDED = range(6)
+BY_ALIAS, SOLE_BY_ALIAS, UNTOLD, UNSEEN = range(6, ROWS)
 SEARCHED_FLOWS = flows_needed(1, 0.05)  # across the subject, after which an even fork would show
 
 
@@ -29,7 +31,11 @@ def mask(chosen: Array) -> Array:
 
 
 def has_unknown_part(index: ix.Index, pairs: Pairs) -> Array:
-    return ~is_complete(as_cells(engine_of(index).spines(pairs, True)[0]))
+    return ~is_complete(_spines(index, pairs))
+
+
+def _spines(index: ix.Index, pairs: Pairs) -> Array:
+    return as_cells(engine_of(index).spines(pairs, True)[0])
 
 
 class Part(NamedTuple):
@@ -45,7 +51,8 @@ class Subject:
 
     The `wider` one also has the addresses that may be its routers'. Those are no way round.
     Nor is one seen at an address that `is_kin`, or at one that `is_twin` to a link's far end: the
-    two may be egresses behind that one link.
+    two may be egresses behind that one link. `may_pass` tells, from prefixes and their spines,
+    which paths may cross it without showing that.
     """
 
     def __init__(
@@ -55,7 +62,9 @@ class Subject:
         wider: "Subject | None" = None,
         is_kin: Array | bool = False,
         is_twin: Array | bool = False,
+        may_pass: Callable[[Array, Array], Array] | None = None,
     ) -> None:
+        self._may_pass = may_pass
         self._index, self._engine, self._wider = index, engine_of(index), wider
         self._is_back = np.array([*(part.is_back for part in parts), False])  # the last for NONE
         self._routers = _keys([part.far if part.near is None else None for part in parts])
@@ -80,10 +89,14 @@ class Subject:
         found = self._ways(pairs)
         if self._wider:
             wide = self._wider._ways(pairs)
-            found[[SOLE, UNSEARCHED]] |= wide[[SOLE, UNSEARCHED]] & found[ANY] & ~found[SOLE]
+            found[UNDECIDED] = wide[SOLE] & found[ANY] & ~found[SOLE]
+            found[[SOLE, UNSEARCHED]] |= wide[[SOLE, UNSEARCHED]] & found[UNDECIDED]
             found[SEEN_ROUND] &= wide[SEEN_ROUND]
             found[[BY_ALIAS, SOLE_BY_ALIAS]] = wide[[ANY, SOLE]] & ~found[ANY]
-        found[UNTOLD] = has_unknown_part(self._index, pairs) & ~found[ANY] & ~found[BY_ALIAS]
+        cells, is_left = _spines(self._index, pairs), ~found[ANY] & ~found[BY_ALIAS]
+        found[UNTOLD] = ~is_complete(cells) & is_left
+        if self._may_pass:
+            found[UNSEEN] = self._may_pass(pairs.prefixes, cells) & is_left & ~found[UNTOLD]
         return found
 
     def _ways(self, pairs: Pairs) -> Array:

@@ -37,8 +37,9 @@ class Counts:
     by_vantage: Array
     by_prefix: Array
     sole: SolePairs | None  # unless they are estimates
-    unmet: Sequence[str] = ()  # this and the next as in `answers.Doubts`
+    unmet: Sequence[str] = ()  # this and the next two as in `answers.Doubts`
     aliases: Sequence[str] = ()
+    untied: Sequence[str] = ()
 
 
 def count(index: ix.Index, vantages: int, subject: Subject, exact: bool) -> Counts:
