@@ -23,8 +23,11 @@ A bundle splits the usual router's answers over many addresses, so they are coun
 If most probes get past the end, the next hop is asked as behind any rare branch.
 
 On 20 drawings of 120 targets, with one packet in 2 to 16 on the long branch, 41 ends were wrong before and 6 after. Those
-are behind a branch that is two hops longer and takes one packet in 8 or 16, and an expected failure shows it. Before a dark
-target, that looks like a tight router, and asking more would overrun those.
+were behind a branch that is two hops longer and takes one packet in 8 or 16.
+
+There the rare router had answered one repeat by luck, and its misses of the next three passed for a drained bucket. One more lucky reply cleared it of any number of them.
+Now each miss, up to three, must be answered for by the reply to a lone probe, after a pause in which a tight router gains a token.
+On the drawing with one packet in 16, 3 of 2,880 ends were wrong before, and none of 9,600 after. Every packet draws anew, so the chance is not nil.
 
 A refusal from a router that the trace had passed had a like fault: only that router's hop was sampled for other answers.
 Now the top hop is too.
@@ -39,8 +42,9 @@ In 85033 a loop's last hop was put at a distance at which it had not answered, w
 ## Test
 
 `tests/planner/test_odd_ends.py`: `test_a_lone_target_behind_a_rare_long_branch_has_its_true_last_hop`.
+`test_dark_targets_behind_a_very_rare_branch_that_is_two_hops_longer` has no allowance any more.
 The others failed `plain` 1102 in `test_odd_loops.py`, and `test_per_packet_branches_of_unequal_length_end_no_path_early`.
 
 ## Cost
 
-Three replies for each last hop and view, and for its first 16 prefixes behind a per-packet balancer.
+Three replies for each last hop and view, and for its first 16 prefixes behind a per-packet balancer. Up to three more, a second apart, where it has missed probes.

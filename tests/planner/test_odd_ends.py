@@ -11,7 +11,6 @@ from hopfleet.lab.emulator.profiles import Profile
 from hopfleet.lab.emulator.routers import HOST
 from hopfleet.lab.emulator.tables import Fate, Filter, Hashed, Quirk
 from tests.support.census import Count
-from tests.support.known import bounded
 from tests.support.scripted import Round
 
 
@@ -184,17 +183,13 @@ def test_one_lost_reply_does_not_clear_a_router_on_every_way():
         assert not Count(network, seed=seed).wrong()
 
 
-@bounded("A rare per-packet branch can move a last hop", today=3)
-def test_dark_targets_behind_a_very_rare_branch_that_is_two_hops_longer(most):
+@pytest.mark.parametrize("seed", range(40))
+def test_dark_targets_behind_a_very_rare_branch_that_is_two_hops_longer(seed):
     drawing = Drawing().sites("core fork# long# agg# edge#", 120, 2, [Fate.DARK])
     for site in range(120):
         drawing.link(f"fork{site} edge{site}").widen(f"fork{site} edge{site}", 15)
     network = drawing.set("fork#", hashed=Hashed.PACKET).network()
-    # Every packet draws its branch anew, so no number of probes rules an error out.
-    wrong = 0
-    for seed in range(4 if most else 40):  # the expected failure ends at its first mistake
-        wrong += len(Count(network, seed=seed).wrong())
-        assert wrong <= most
+    assert not Count(network, seed=seed).wrong()
 
 
 def test_a_host_that_says_time_exceeded_and_nothing_else(tmp_path, monkeypatch):

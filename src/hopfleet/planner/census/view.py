@@ -276,9 +276,12 @@ class View:
             if record.is_trusted:
                 return False
             await self._repeat(trace)
-            if trace.misses.get(top, 0) >= constants.PROBE_TRIES and not record.is_patchy:
-                await self.asker.pause()  # it has run out of tokens, or answered twice by luck
-                await self._repeat(trace)
+            await self._take_usual(trace)
+            # It has run out of tokens, or answered by luck. Lone probes tell which.
+            for _ in range(min(trace.misses.get(top, 0), constants.PROBE_TRIES)):
+                if not record.is_patchy:
+                    await self.asker.pause()
+                    await self._repeat(trace)
             await self._insist(trace, top, constants.PROBE_TRIES, 1)
             record.is_trusted |= trace.ends_at(top)
             return True
@@ -312,7 +315,7 @@ class View:
                 self._record_at_top(trace).is_patchy |= tries > 0
                 self._is_patchy |= tries > 1
                 self._is_fickle |= responder != address
-                return await self._take_usual(trace)
+                return
             await self.asker.pause()
         raise Unheard
 
