@@ -8,7 +8,6 @@ from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Filter
 from hopfleet.maps.explain import detailed_route
 from hopfleet.maps.reader import Map
-from tests.support.known import known_issue
 from tests.support.scripted import Round
 
 
@@ -26,9 +25,11 @@ def test_a_filter_that_passes_only_the_target_is_no_pairs_ending(tmp_path, wall)
     assert endings(drawing, tmp_path) == {(v, "reached") for v in range(4)}
 
 
-@known_issue("The estimate behind a filter that passes only the targets")
-def test_the_estimate_holds_the_truth_there(tmp_path):
-    drawing = Drawing(4).sites("core wall# a# edge#", 12, 3, [Fate.ANSWERS])
-    network = drawing.set("wall#", filters=Filter.LISTED_ONLY | Filter.REJECTS).network()
+@pytest.mark.parametrize(
+    ("fate", "rejects"), [(Fate.ANSWERS, Filter.REJECTS), (Fate.ANSWERS, 0), (Fate.DARK, 0)]
+)
+def test_the_estimate_holds_the_truth_there(tmp_path, fate, rejects):
+    drawing = Drawing(4).sites("core wall# a# edge#", 12, 3, [fate])
+    network = drawing.set("wall#", filters=Filter.LISTED_ONLY | rejects).network()
     score = Round(network, network.job(), tmp_path).score
     assert score.honesty.path_accuracy.holds, score.render()

@@ -58,6 +58,8 @@ def estimate(
     pair = find(pairs, _pair_keys(tally.sample))
     counts = (pair != NONE) & ~outdated.covers(tally.sample)
     sample, pair = tally.sample.filter(counts), pair[counts]
+    counts = ~_filtered(sample, pair, index.prefixes)
+    sample, pair = sample.filter(counts), pair[counts]
     responder = book.ids(sample["responder"])
     flow = flow_hashes(sample)
     answers = answers_of(sample, responder, flow)
@@ -65,7 +67,7 @@ def estimate(
     vantages, prefixes = ix.low(pairs), ix.high(pairs)
     # The sample must not spare the paths that it judges their wrong silences.
     paths = infer(replace(index, dead_ends=ix.DeadEnds()), vantages, prefixes)
-    is_hop = rules.is_hop(*(to_numpy(sample[c]) for c in ("outcome", "code", "quoted_hop_limit")))
+    is_hop = _are_hops(sample)
     # Some routers answer from the probe's target, which differs from flow to flow.
     own = find(book.address, index.prefixes.address[prefixes])[pair]
     responder = np.where(is_hop & (answers.responder < NONE), own, responder)
@@ -81,6 +83,25 @@ def estimate(
         ),
         link_coverage=_link_coverage(index, tally.habits.met, answers, pair, reached),
     )
+
+
+def _filtered(sample: pa.Table, pair: Array, prefixes: ix.Prefixes) -> Array:
+    """The probes to a prefix's other addresses that a filter has stopped, and not its target's."""
+    hop = to_numpy(sample["hop_limit"])
+    is_own = to_numpy(sample["target"]) == prefixes.address[to_numpy(sample["prefix"])]
+    is_hop = _are_hops(sample)
+    others, own = np.zeros((2, pair.max(initial=0) + 1), int)
+    for furthest, rows in (others, is_hop & ~is_own), (own, is_hop & is_own):
+        np.maximum.at(furthest, pair[rows], hop[rows])
+    filtered: Array = ~is_own & (own > others)[pair] & (hop > others[pair])
+    return filtered
+
+
+def _are_hops(hops: pa.Table) -> Array:
+    found: Array = rules.is_hop(
+        *(to_numpy(hops[c]) for c in ("outcome", "code", "quoted_hop_limit"))
+    )
+    return found
 
 
 def _mapped_share(prefixes: ix.Prefixes) -> float:

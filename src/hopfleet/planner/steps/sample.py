@@ -93,6 +93,7 @@ class Sample:
             await branching.finish()
             if not is_watched:
                 await self._meet_target(flow, trace)
+                await self._pass_filter(flow, trace)
             else:  # its way may be one that no tree has
                 await self._proving.prove_all(flow)
                 self._proving.note_silences(flow, range(constants.LONGEST_PATH))
@@ -157,6 +158,18 @@ class Sample:
                 results = await self._ask(flows, hop, [(trace.routers.get(hop), 1.0)], "target")
                 if not any(all(_finality(each)) and is_from_host(each) for each in results):
                     return
+
+    async def _pass_filter(self, first: Flow, trace: Trace) -> None:
+        """A filter may pass only the target. Other addresses then say nothing of what follows."""
+        if trace.arrival or trace.turn or first.target == self._flows.address(first.prefix):
+            return
+        flow = replace(first, target=self._flows.address(first.prefix), results={}, drawn=None)
+        refuser = trace.refusal.responder if trace.refusal else None
+        end = ends.likeliest_end(trace).hop
+        for hop in range(end + 1, min(end + constants.SHORT_LOOK, constants.LONGEST_PATH) + 1):
+            [result] = await self._ask([flow], hop, [(refuser, 0.9)], "filter")
+            if result.responder:
+                return
 
     async def _branch_out(
         self, flows: list[Flow], hop: int, results: list[Result], before: Hashable
