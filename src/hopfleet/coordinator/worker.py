@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from hopfleet.control.tenure import TERM_S, Vacancy
 from hopfleet.coordinator import calls
 from hopfleet.coordinator.admission import bar_revoked
-from hopfleet.coordinator.config import Config, Worker
+from hopfleet.coordinator.config import Config, Replica, Worker
 from hopfleet.coordinator.crew import ANSWER_S, CALL_S, SILENT_S
 from hopfleet.coordinator.fitness import CHECK_S, FAR_S, DiskCheck
 from hopfleet.coordinator.machines import Speedometer, this_machine
@@ -117,16 +117,22 @@ class _Worker:
         )
 
     def _count_with(self, briefing: calls.Briefing) -> None:
-        """The replicas say who they are, and the file only how to reach those that it lists."""
-        replicas = tuple(
-            self._listed.get(name) or replace(self._config.replicas[0], name=name, address=address)
-            for name, address in zip(briefing.names, briefing.replicas, strict=False)
-        )
+        """The replicas say who they are, and the file only where to look for them."""
+        replicas = tuple(map(self._way_to, briefing.names, briefing.replicas))
         if replicas and replicas != self._config.replicas:
             self._config = replace(self._config, replicas=replicas)
             known = {each.address: each for each in self._replicas}
             addresses = self._config.addresses
             self._replicas = [known.get(at) or Client(self._network, at) for at in addresses]
+
+    def _way_to(self, name: str, told: str) -> Replica:
+        """Either file may be from before a move, so the addresses take turns until one works."""
+        used = dict(zip(self._config.names, self._config.replicas, strict=True)).get(name)
+        if used and all(each.address != used.address for each in self._refusals):
+            return used
+        if (listed := self._listed.get(name)) and (listed != used or listed.address == told):
+            return listed
+        return replace(self._config.replicas[0], name=name, address=told)
 
     def _is_briefed(self) -> bool:
         return self._clock() < self._briefed_at + SILENT_S

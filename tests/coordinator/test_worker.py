@@ -1,0 +1,43 @@
+"""A worker whose file, or whose replica's file, is from before a move."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+from hopfleet.coordinator import calls
+from hopfleet.coordinator.config import Config, Worker, read_config
+from hopfleet.coordinator.worker import _Worker
+from hopfleet.net import Role, Server
+from tests.support.network import Switch
+from tests.support.simulated_loop import simulate
+
+
+@pytest.mark.parametrize(
+    ("listed", "told", "running"),
+    [("abc", "axy", "axy"), ("axy", "abc", "axy"), ("axc", "aby", "axy"), ("a", "axy", "axy")],
+)
+def test_it_finds_the_replicas_where_they_run(tmp_path, monkeypatch, listed, told, running):
+    text = 'credentials = "k"\ndata = "data"\n[job]\ntargets = "t"\nvantages = "v"\n'
+    for name, host in zip("abc", listed, strict=False):
+        text += f'[[replica]]\nname = "{name}"\nhost = "{host}"\n'
+    (path := tmp_path / "fleet.toml").write_text(text)
+
+    async def scenario():
+        switch = Switch(0.01)
+        monkeypatch.setattr(Config, "network", lambda _: switch.network("w", Role.WORKER))
+        for host in running:
+            (server := Server(switch.network(host))).handle(calls.JOIN, lambda *_: True)
+            await server.listen(f"{host}:7400")
+        worker = _Worker(read_config(path), Worker("w", "w:1", 0, 1), SimpleNamespace(pids=list))
+        calling = asyncio.create_task(worker._call_all())
+        briefing = calls.Briefing("a", None, None, [f"{at}:7400" for at in told], tuple("abc"))
+        for turn in range(40):
+            worker._count_with(briefing)
+            await asyncio.sleep(0.5)
+            if turn > 20:
+                assert worker._config.addresses == [f"{at}:7400" for at in running]
+                assert sum(worker._reached_by.values()) == 3
+        calling.cancel()
+
+    simulate(scenario())
