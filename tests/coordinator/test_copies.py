@@ -9,6 +9,7 @@ import msgspec
 import pytest
 
 from hopfleet.coordinator import copies, loading
+from hopfleet.coordinator.stored_set import store_newcomers
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Standing
 from tests.support.known import known_issue
@@ -430,3 +431,12 @@ def test_but_always_for_one_that_is_only_slow_or_behind_a_detour(fleet):
     fleet.block("c", Q)
     fleet.late_s = {"c": 2.5}
     assert "differ from each other" in refusal(fleet.reload)
+
+
+def test_a_block_on_a_newcomer_counts_before_the_leader_has_restarted(fleet):
+    more = "".join(f'[[replica]]\nname = "{name}"\nhost = "{name}.invalid"\n' for name in "de")
+    for name in "de":
+        fleet.replace(name, FILES | {"fleet.toml": TOML + more})
+    store_newcomers(fleet.config("a"), "a", fleet.config("d").replicas)
+    fleet.block("d", P)
+    assert fleet.reload().source == "d" and fleet.blocks(P)

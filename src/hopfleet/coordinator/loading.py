@@ -25,6 +25,7 @@ from hopfleet.coordinator.detours import Route
 from hopfleet.coordinator.forecast import forecast
 from hopfleet.coordinator.machines import Machine
 from hopfleet.coordinator.state import Phase, Round, State
+from hopfleet.coordinator.stored_set import with_newcomers
 from hopfleet.core.blocklist import Blocklist
 from hopfleet.core.errors import InputError
 from hopfleet.core.history import Kept
@@ -216,7 +217,7 @@ class _Loader:
     def __init__(
         self, config: Config, replica: str, state: State, *, only_looks: bool = False
     ) -> None:
-        self._config, self._replica, self._state = config, replica, state
+        self._config, self._replica, self._state = with_newcomers(config, replica), replica, state
         self._round, self._only_looks = state.latest_round, only_looks
         self._store = config.store(replica)
         self.unread: tuple[str, ...] = ()  # from the last survey

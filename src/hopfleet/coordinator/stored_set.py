@@ -41,6 +41,13 @@ def as_stored(config: Config, name: str) -> Config:
     return config
 
 
+def with_newcomers(config: Config, name: str) -> Config:
+    """Those of a growth count, and may be edited on, before this replica has restarted."""
+    known = accepted(config, name)
+    is_growing = names_of(known[:-NEWCOMERS]) == config.names
+    return replace(config, replicas=config.replicas + known[-NEWCOMERS:]) if is_growing else config
+
+
 def store_list(config: Config, name: str) -> None:
     """On a disk that takes no writes, the others are asked again at the next start."""
     path, text = config.data / name / _LIST, " ".join(config.names).encode()
