@@ -8,7 +8,8 @@ On empty disks, no round starts until running agents have had 7 s to tell theirs
 
 **Left.** A round that is unfinished in the backup keeps its number, since its confirmed results are filed under that. On empty disks, only agents know the later numbers.
 Snapshots of all disks cannot be told from a restart, unless an agent knows better. So agents remember the last event's id too, about a second after it is saved.
-Skipping the ids at every restart of all replicas would need no agent, but readers take a gap for events that they have missed.
+Without such an agent no cure is possible. Stop a fleet after event 7 and start it again; or take snapshots at that stop, run on to event 9, and put them back. Every byte in reach is the same.
+The manual promises ids of 1, 2, …, so the next must be 8 in the first case, and must not be in the second. Skipping at every restart of all replicas would break that promise in the common case, for every reader that takes a gap for missed events.
 
 Renumbering the backup's round is ruled out by the first promise: receipts name their round, and a saved result is in that round's map. Three fault tests fetch the restored round by its number after the lost fleet had published it,
 such as `test_a_round_in_the_backup_keeps_its_saved_results_and_the_next_skips_the_lost_maps`. One of the two promises must yield there, and the map's `id` tells the two maps apart.

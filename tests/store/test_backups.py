@@ -2,15 +2,20 @@
 
 import asyncio
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from hopfleet.coordinator.config import read_config
+from hopfleet.core.access import Entry
+from hopfleet.core.errors import InputError
+from hopfleet.fleet import upkeep
 from hopfleet.store import Fenced
 from hopfleet.store.backups import copy_store
 from hopfleet.store.disk import mark_restored
 from hopfleet.store.logs import Writer
 from tests.support.maps import Sketch
-from tests.support.store import Cluster, batch, map_text, numbers, stalls
+from tests.support.store import Cluster, batch, flip_bit, map_text, numbers, stalls
 
 
 async def back_up(cluster):
@@ -154,3 +159,31 @@ async def test_a_writer_that_read_its_log_before_a_restore_changes_nothing(clust
     assert await stalls(late.set_aside(1))
     await (await cluster.client().take_over(1, 0, epoch=3)).save(batch(3))
     assert numbers(await cluster.client().read(1)) == [0, 3]
+
+
+@pytest.mark.parametrize("harm", [None, "state", "segments/shard0.*", "bundles/map.*/content/m*"])
+async def test_a_stopped_replicas_copy_is_checked_and_keeps_later_revocations(cluster, harm):
+    store = (await (await cluster.start()).settle()).client()
+    await store.access(token := Entry(1, False, "token", "gone"))
+    await store.publish(1, 1, cluster.built("first"), epoch=1)
+    await (await store.take_over(2, 0, epoch=1)).save(batch(7))
+    await asyncio.sleep(10)
+    cluster.stop(0)
+    copy = cluster.back_up(0)
+    await store.access(token._replace(turn=2, revoked=True))
+    cluster.crash()
+    text = 'credentials = "k"\ndata = "data"\n[job]\ntargets = "t"\nvantages = "v"\n'
+    (path := cluster.root / "fleet.toml").write_text(f'{text}[[replica]]\nname = "b"\nhost = "b"')
+    shutil.copytree(cluster.directory(1), (config := read_config(path)).store_dir("b"))
+    if harm:
+        flip_bit(harmed := next(copy.glob(harm)), harmed.stat().st_size - 1)
+        with pytest.raises(InputError, match="damaged"):
+            upkeep.restore(copy, config, "b")
+        return
+    with ThreadPoolExecutor() as aside:  # it runs a loop of its own
+        aside.submit(upkeep.restore, copy, config, "b").result()
+    for index in range(3):
+        cluster.restore(index, config.store_dir("b"))
+    store = (await cluster.start()).client()
+    assert (await store.access())[token.key].revoked
+    assert await map_text(store, 1) == "first" and numbers(await store.read(2)) == [7]

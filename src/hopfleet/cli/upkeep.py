@@ -42,7 +42,12 @@ def backup(
 
 @app.command()
 def restore(
-    directory: Annotated[Path, typer.Argument(metavar="DIR", help="Made by `hopfleet backup`.")],
+    directory: Annotated[
+        Path,
+        typer.Argument(
+            metavar="DIR", help="Made by `hopfleet backup`, or a copy of a stopped replica's store."
+        ),
+    ],
     name: Annotated[str | None, typer.Option(help="Which of the file's replicas this is.")] = None,
     config: ConfigFile = None,
     check: Annotated[bool, typer.Option("--check", help="Only check the backup.")] = False,

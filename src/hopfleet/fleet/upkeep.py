@@ -23,8 +23,15 @@ from hopfleet.core.staging import new_directory
 from hopfleet.fleet.services import CONTROL_SUFFIX
 from hopfleet.fleet.supervisor import exclusive
 from hopfleet.net import Client, Network, Refused, TlsNetwork, Unavailable, operator_file
-from hopfleet.store.backups import CONTENTS, Contents, checked, copy_store, write_contents
-from hopfleet.store.disk import Disk, mark_restored, read_marks
+from hopfleet.store.backups import (
+    CONTENTS,
+    Contents,
+    checked,
+    checked_copy,
+    copy_store,
+    write_contents,
+)
+from hopfleet.store.disk import SEGMENTS, Disk, mark_restored, read_marks
 
 _INSIDE = Path("replica", STORE)  # as in `data`, so that --state reads a backup's maps
 
@@ -38,7 +45,15 @@ def back_up(network: Network, addresses: list[str], out: Path) -> Contents:
 
 
 def check_backup(backup: Path) -> Contents:
-    return checked(backup / _INSIDE)
+    store, check = _store_in(backup)
+    return check(store)
+
+
+def _store_in(backup: Path) -> tuple[Path, Callable[[Path], Contents]]:
+    """And how to check it. It may be a copy of a replica's store."""
+    if (backup / SEGMENTS).is_dir() and not (backup / CONTENTS).exists():
+        return backup, checked_copy
+    return backup / _INSIDE, checked
 
 
 def restore(backup: Path, config: Config, name: str) -> tuple[Contents, Path | None]:
@@ -47,7 +62,8 @@ def restore(backup: Path, config: Config, name: str) -> tuple[Contents, Path | N
     That includes whatever `data` holds of replicas that the restore removes or renames.
     """
     config.replica(name)
-    check_backup(backup)
+    source, check = _store_in(backup)
+    check(source)
     durable.make_folder(config.data)
     home, names = config.data / name, config.names
     outdated = {name} | {
@@ -59,8 +75,8 @@ def restore(backup: Path, config: Config, name: str) -> tuple[Contents, Path | N
         for owner in outdated:
             stack.enter_context(exclusive(config.data / f"{owner}.lock"))
         at = stack.enter_context(tempfile.TemporaryDirectory(dir=config.data))
-        contents = checked(store := shutil.copytree(backup / _INSIDE, Path(at) / _INSIDE))
-        (store / CONTENTS).unlink()
+        contents = check(store := shutil.copytree(source, Path(at) / _INSIDE))
+        (store / CONTENTS).unlink(missing_ok=True)
         mark_restored(store)
         set_aside = config.data.glob(f"{name}.replaced-*/*/{STORE}")  # as by one that was cut short
         since = (read_marks(each).legacy for each in (*map(config.store_dir, outdated), *set_aside))

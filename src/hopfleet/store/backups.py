@@ -18,7 +18,7 @@ from hopfleet.core import durable
 from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.net import Client, Network
 from hopfleet.store import segments
-from hopfleet.store.disk import SEGMENTS, STATE, Disk, read_marks
+from hopfleet.store.disk import SEGMENTS, STATE, Disk, items_at_stop, read_marks
 from hopfleet.store.errors import PASSING, raise_if_unwritable
 from hopfleet.store.logs import History
 from hopfleet.store.marks import EVENTS, JOB, MAP, Bundle, Marks, Segment
@@ -139,4 +139,15 @@ def checked(directory: Path) -> Contents:
     ]
     if damaged:
         raise InputError(f"{directory} is damaged: {', '.join(damaged[:5])}")
+    return found
+
+
+def checked_copy(directory: Path) -> Contents:
+    """The same for a copy of a replica's store, which noted how much it had when it stopped."""
+    if (wanted := items_at_stop(directory)) is None:
+        raise InputError(f"{directory} is damaged, or its replica had not stopped cleanly")
+    found, keeps = survey(directory), read_marks(directory).keeps
+    records = sum(count for name, count in found.records.items() if keeps(Segment.parse(name).log))
+    if records + sum(map(keeps, map(Bundle.parse, found.bundles))) < wanted:
+        raise InputError(f"{directory} is damaged: it has less than when its replica stopped")
     return found

@@ -225,6 +225,10 @@ def read_marks(directory: Path) -> Marks:
     return _read_state(directory / STATE).marks
 
 
+def items_at_stop(directory: Path) -> int | None:
+    return _read_state(directory / STATE).items_at_stop
+
+
 def _read_state(path: Path) -> _State:
     try:
         with reading(path):
