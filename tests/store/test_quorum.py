@@ -1,13 +1,17 @@
 """Majorities are counted by the replicas' own list, whatever a caller was told."""
 
 import asyncio
+import errno
 
 import pytest
 
-from hopfleet.store import Store
+from hopfleet.net import Client
+from hopfleet.store import Store, disk, server
+from hopfleet.store.disk import read_marks
 from hopfleet.store.marks import Marks
+from hopfleet.store.protocol import MERGE
+from hopfleet.store.server import take_published
 from tests.store.test_backups import back_up, restore
-from tests.support.known import known_issue
 from tests.support.store import batch, numbers, stalls
 
 
@@ -45,10 +49,7 @@ async def test_newcomers_catch_up_while_an_earlier_replica_is_down(cluster):
     assert numbers(await cluster.client().read(1)) == [1, 2]
 
 
-@pytest.mark.parametrize(
-    "is_marked",
-    [True, pytest.param(False, marks=known_issue("A growth after 0.4.0 shrank a fleet"))],
-)
+@pytest.mark.parametrize("is_marked", [True, False])
 async def test_also_if_the_fleet_had_as_many_before_a_restore(cluster, monkeypatch, is_marked):
     if not is_marked:
         monkeypatch.setattr(Marks, "restored", lambda marks, _: marks)
@@ -85,3 +86,47 @@ async def test_but_not_once_they_have_voted_and_lost_their_disks(cluster):
     assert await stalls(cluster.client().read(1))
     await cluster.start(2)
     assert numbers(await cluster.client().read(1)) == [1]
+
+
+async def test_one_that_missed_a_growth_does_not_take_the_newcomers_for_removed(cluster):
+    await (await cluster.start()).settle()
+    await grow(cluster, told=[0, 1])
+    await cluster.settle()
+    await asyncio.sleep(10)
+    cluster.crash(2)
+    assert {3, 4} < read_marks(cluster.directory(2)).incarnations.keys()
+    cluster.addresses = cluster.addresses[:3]
+    await (await cluster.start(2)).settle()
+    assert not read_marks(cluster.directory(2)).removed
+
+
+@pytest.mark.parametrize("is_ours", [True, False])
+async def test_one_that_cannot_catch_up_is_awaited_only_until_it_is_copied(
+    cluster, monkeypatch, is_ours
+):
+    async def outliers():
+        clients = (Client(cluster.switch.network("client"), at) for at in cluster.addresses)
+        return await store.outliers([await each.call(MERGE, Marks()) for each in clients])
+
+    def write(path, state, write=disk._write_state):
+        if cluster.directory(2) in path.parents:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        write(path, state)
+
+    await (await cluster.start()).settle()
+    log = await (store := cluster.client()).take_over(1, 0, epoch=1)
+    cluster.crash(2)
+    await log.save(batch(1))
+    (segment,) = cluster.running[0][0]._disk.held
+    await disk.Disk(cluster.directory(2)).append(segment, [(2, b"only here")])
+    if not is_ours:
+        other = Marks(names=frozenset({7}), is_named=True)
+        disk._write_state(cluster.directory(2) / disk.STATE, disk._State(other))
+    monkeypatch.setattr(disk, "_write_state", write)
+    monkeypatch.setattr(server, "take_published", lambda *_: asyncio.sleep(0))
+    await cluster.start(2)
+    await asyncio.sleep(5)
+    assert await outliers() == ([0, 1] if is_ours else [2])
+    monkeypatch.setattr(server, "take_published", take_published)
+    await asyncio.sleep(5)
+    assert not cluster.serving(2) and await outliers() == ([] if is_ours else [2])

@@ -300,9 +300,12 @@ class Store:
     async def outliers(self, answers: Sequence[Holdings | None]) -> list[int]:
         """The replicas that gave no answer, or else those that lack records which another has.
 
-        Once there are none, any majority tells of all that any replica knows.
+        Once there are none, any majority tells of all that any replica knows. One that cannot catch
+        up, as on a full disk, is in no majority, and need only have been copied from.
         """
-        heard = {n: each for n, each in enumerate(answers) if each and each.serving}
+        heard = {n: each for n, each in enumerate(answers) if each}
+        names = merged(each for each in heard.values() if each.serving).names
+        heard = {n: each for n, each in heard.items() if each.serving or each.marks.names & names}
         if absent := [n for n in range(len(answers)) if n not in heard]:
             return absent
         await self._merge(marks := merged(heard.values()))
@@ -311,7 +314,8 @@ class Store:
         return [
             n
             for n, each in heard.items()
-            if any(records.beyond(each.segments.get(name, Held())) for name, records in kept)
+            if each.serving
+            and any(records.beyond(each.segments.get(name, Held())) for name, records in kept)
         ]
 
     async def descent(self) -> Descent:

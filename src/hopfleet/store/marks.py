@@ -124,6 +124,7 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     access: dict[str, Entry] = {}  # named tokens and revoked agents, by their keys
     leaked: frozenset[str] = frozenset()  # the digests that any replica's revoked.txt has listed
     incarnations: dict[int, int] = {}  # by replica; it takes a new one whenever it catches up
+    removed: frozenset[tuple[int, int]] = frozenset()  # those of them whose replicas were removed
     # A fleet's *generation* lasts from its founding or a restore until the next restore.
     names: frozenset[int] = frozenset()  # drawn for the generation by its first replicas
     is_named: bool = False  # a majority has had them, so any two such sets of a generation meet
@@ -156,6 +157,7 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
             dropped=frozenset(n for n in self.dropped | other.dropped if n >= first_version),
             access=latest_entries(self.access, other.access),
             leaked=self.leaked | other.leaked,
+            removed=self.removed | other.removed,
             names=self.names | other.names,
             is_named=self.is_named or other.is_named,
             former=self.former | other.former,
@@ -206,6 +208,7 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
             backups=frozenset({checksum}),
             elders=self.elders | self.former,
             incarnations={},  # or one that `grow` adds might seem to have voted before
+            removed=frozenset(),
         )
 
     @property

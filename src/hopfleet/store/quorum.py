@@ -52,12 +52,13 @@ def merged(holdings: Iterable[Holdings]) -> Marks:
     return reduce(or_, (each.marks for each in holdings), Marks())
 
 
-def has_never_voted(replica: int, replicas: int, heard: Collection[Vote]) -> bool:
+def has_never_voted(replica: int, replicas: int, heard: Collection[Holdings]) -> bool:
     """Before its first vote, a newcomer tells its incarnation to most of those before it."""
     earlier = replicas - NEWCOMERS
     witnesses = sum(each.serving and each.place < earlier for each in heard)
-    is_unknown = all(replica not in each.incarnations for each in heard)
-    return is_unknown and 0 < earlier <= replica and 2 * witnesses > earlier
+    told = {item for each in heard for item in each.incarnations.items() if item[0] == replica}
+    told.difference_update(*(each.marks.removed for each in heard if each.serving))
+    return not told and 0 < earlier <= replica and 2 * witnesses > earlier
 
 
 class Replicas:

@@ -295,6 +295,7 @@ class StoreServer:
                 await self._hear(disk, each.marks)  # singly, since one may be another fleet's
             return holdings
 
+        known = list(disk.marks.incarnations.items())
         await compare(heeds_all=False)
         # By chance, so that disks which all come from a backup do not repeat the lost numbers.
         incarnation = disk.marks.incarnations.get(self._index, 0) + 1 + secrets.randbits(24)
@@ -306,6 +307,10 @@ class StoreServer:
         heard = await compare(heeds_all=True)
         if 2 * sum(names <= each.marks.names for each in heard.values()) > len(self._addresses):
             await disk.remember(Marks(names=names, is_named=True))
+        # An earlier release's restore kept the incarnations of the replicas that it removed. Those
+        # of a newcomer are known only once most have accepted it, which would have been heard.
+        removed = frozenset(each for each in known if each[0] >= len(self._addresses))
+        await disk.remember(Marks(removed=removed))
         # Reading every kept map would take minutes. Only those matter that count on this copy.
         for bundle in sorted(filter(disk.marks.keeps, disk.shelf.bundles())):
             copies_elsewhere = sum(bundle in holdings.bundles for holdings in heard.values()) - 1
