@@ -113,3 +113,13 @@ def test_the_engine_has_the_maps_numbers():
     for word in Ending.LOOP, Outcome.UNANSWERED, Outcome.TIME_EXCEEDED, Outcome.LATE:
         assert getattr(_engine, word.name) == word
     assert _engine.WIDTH == MAX_HOP_LIMIT + 1
+
+
+def test_a_shared_row_has_the_origin_of_all_its_pairs(tmp_path):
+    sketch = Sketch(prefixes=6, vantages=1, asns=[64500, 64500, 64501, 64501, 64502, 64503])
+    sketch.route(0, 0, [1, 2, 3])
+    for member in range(1, 4):  # the last two were never traced
+        sketch.add("members", member, 0)
+    export(sketch.build(tmp_path / "map"), "paths", out := tmp_path / "paths")
+    rows = duckdb.read_parquet(f"{out}/paths.parquet/*").aggregate("as_path[-1], sum(pairs)")
+    assert sorted(rows.fetchall()) == [(64500, 2), (64501, 2), (64502, 1), (64503, 1)]

@@ -46,11 +46,10 @@ def autonomous_system(
         AsNeighbour(int(others[n]) or None, int(either[n]), border(2 * n), border(2 * n + 1))
         for n in np.argsort(-either, kind="stable")[offset : offset + limit].tolist()
     ]
-    origins = map_.announcements.of_targets(np.arange(map_.manifest.targets))
     return AutonomousSystem(
         asn,
         routers=len(np.unique(index.addresses.router[own])),
-        prefixes=int((origins == asn).sum()),
+        prefixes=int((map_.origins == asn).sum()),
         pairs=int(pairs[-1]),
         share=float(pairs[-1] / (len(map_.vantages) * map_.manifest.targets)),
         exact=exact,

@@ -239,6 +239,11 @@ class Map:
         return distinct(np.append(pair_key(near, far), pair_key(far, near)))
 
     @cached_property
+    def origins(self) -> Array:
+        """By target."""
+        return self.announcements.of_targets(np.arange(len(self.index.prefixes.key)))
+
+    @cached_property
     def possible_routers(self) -> Array:
         return possible_routers(self.index)
 

@@ -1,6 +1,6 @@
 """Some routers and links: whether a pair's branches pass them, and whether they all do."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from functools import cached_property
 from typing import NamedTuple
 
@@ -9,6 +9,7 @@ import numpy as np
 from hopfleet.maps import index as ix
 from hopfleet.maps.arcs import far_of, rows_under
 from hopfleet.maps.arrays import NONE, Array, distinct, find, in_threads
+from hopfleet.maps.drains.unseen import Unseen
 from hopfleet.maps.inference import _engine
 from hopfleet.maps.inference.engine import Pairs, engine_of, numbers
 from hopfleet.maps.inference.walk import UNKNOWN, as_cells, chunks, is_complete
@@ -51,8 +52,7 @@ class Subject:
 
     The `wider` one also has the addresses that may be its routers'. Those are no way round.
     Nor is one seen at an address that `is_kin`, or at one that `is_twin` to a link's far end: the
-    two may be egresses behind that one link. `may_pass` tells, from prefixes and their spines,
-    which paths may cross it without showing that.
+    two may be egresses behind that one link. If it has ASes, paths may pass those `unseen`.
     """
 
     def __init__(
@@ -62,9 +62,9 @@ class Subject:
         wider: "Subject | None" = None,
         is_kin: Array | bool = False,
         is_twin: Array | bool = False,
-        may_pass: Callable[[Array, Array], Array] | None = None,
+        unseen: Unseen | None = None,
     ) -> None:
-        self._may_pass = may_pass
+        self.unseen = unseen
         self._index, self._engine, self._wider = index, engine_of(index), wider
         self._is_back = np.array([*(part.is_back for part in parts), False])  # the last for NONE
         self._routers = _keys([part.far if part.near is None else None for part in parts])
@@ -95,8 +95,8 @@ class Subject:
             found[[BY_ALIAS, SOLE_BY_ALIAS]] = wide[[ANY, SOLE]] & ~found[ANY]
         cells, is_left = _spines(self._index, pairs), ~found[ANY] & ~found[BY_ALIAS]
         found[UNTOLD] = ~is_complete(cells) & is_left
-        if self._may_pass:
-            found[UNSEEN] = self._may_pass(pairs.prefixes, cells) & is_left & ~found[UNTOLD]
+        if self.unseen:
+            found[UNSEEN] = self.unseen.may_pass(pairs.prefixes, cells) & is_left & ~found[UNTOLD]
         return found
 
     def _ways(self, pairs: Pairs) -> Array:

@@ -5,8 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from hopfleet.maps.arrays import Array
-from hopfleet.maps.drains.subjects import mask
-from hopfleet.maps.inference.walk import END, SILENT, answering_before
+from hopfleet.maps.inference.walk import END, SILENT, UNKNOWN, answering_before
 from hopfleet.maps.reader import Map
 
 
@@ -14,13 +13,13 @@ class Unseen:
     """Its routers may be silent, or all answer from a neighbour's addresses."""
 
     def __init__(self, map_: Map, asns: Sequence[int]) -> None:
-        self._asns, self._owners = asns, mask(map_.owners)
-        self._origins = map_.announcements.of_targets(np.arange(len(map_.index.prefixes.key)))
+        self._asns, self.origins = asns, map_.origins
+        self._owners = np.pad(map_.owners, (0, -UNKNOWN))  # a path's markers are in no AS
 
-    def __call__(self, prefixes: Array, cells: Array) -> Array:
+    def may_pass(self, prefixes: Array, cells: Array) -> Array:
         """By path: whether it leads into one of them, or is silent between two other ASes. Routes
         do not leave an AS and come back to it."""
-        origins = self._origins[prefixes]
+        origins = self.origins[prefixes]
         paths, columns = np.nonzero((cells[:, :-1] == SILENT) & (cells[:, 1:] != SILENT))
         before, far = (
             self._owners[answering_before(cells)[paths, columns]],

@@ -44,7 +44,8 @@ class Counts:
 
 def count(index: ix.Index, vantages: int, subject: Subject, exact: bool) -> Counts:
     """A count over all paths, unless the map is large and `exact` is not asked for."""
-    classes = Classes(index, np.arange(vantages))
+    origins = subject.unseen.origins if subject.unseen else None
+    classes = Classes(index, np.arange(vantages), apart=origins)
     if not exact and classes.most_paths > MAX_PATHS:
         by_vantage, by_prefix = estimate(index, vantages, subject)
         return Counts(by_vantage.astype(np.int64), by_prefix.astype(np.uint16), None)

@@ -17,7 +17,7 @@ MOST_PARTS = 256  # enough to keep all cores busy, and few enough for a query to
 
 
 def write_paths(map_: Map, directory: Path) -> None:
-    classes = Classes(map_.index, np.arange(len(map_.vantages)))
+    classes = Classes(map_.index, np.arange(len(map_.vantages)), apart=map_.origins)
     (folder := directory / "paths.parquet").mkdir(parents=True)
     prefixes = {
         "map": pa.repeat(map_.manifest.version, len(classes.numbers)),

@@ -34,15 +34,25 @@ class Batch(NamedTuple):
 
 
 class Classes:
-    """Of these prefixes, or else all. `numbers` has the class of each."""
+    """Of these prefixes, or else all. `numbers` has the class of each.
 
-    def __init__(self, index: ix.Index, vantages: Array, prefixes: Array | None = None) -> None:
+    One member stands for a class. If more is read of it than its path, `apart` has that for each.
+    """
+
+    def __init__(
+        self,
+        index: ix.Index,
+        vantages: Array,
+        prefixes: Array | None = None,
+        apart: Array | None = None,
+    ) -> None:
         table, self._index, self._vantages = index.prefixes, index, vantages
         prefixes = np.arange(len(table.key)) if prefixes is None else prefixes
         trees = table.tree[prefixes]
         bases = np.where((trees == NONE) | (table.base[trees] == NONE), trees, table.base[trees])
         alone = np.where(_may_show_targets(index, trees, bases), prefixes, NONE)
-        traits = alone, table.last_hop[prefixes], table.loops(prefixes), trees, bases
+        apart = np.zeros(len(prefixes), int) if apart is None else apart
+        traits = alone, apart, table.last_hop[prefixes], table.loops(prefixes), trees, bases
         order = np.lexsort(traits)  # a base's classes in a row read the same rows
         self._members, starts = prefixes[order], run_starts(hashed(*traits)[order])
         self._bounds = np.append(starts, len(order))
