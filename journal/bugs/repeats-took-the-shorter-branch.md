@@ -16,10 +16,10 @@ Such probes are exempt only four hops before their vantage's furthest reply.
 
 Marking a whole origin was rejected: with 600 vantages nearly every origin has some per-packet way.
 
-## Open
+## What it left
 A flow's first probes go before anything wavers. In virtual time, no round of 6 dropped a reply with branches two hops apart, and 1 of 6 dropped one with four; near variants of the fix dropped up to 4.
 Trusting no flow toward a prefix that needs discovery gained nothing: 2 of 12.
-A later independent test, with branches six hops apart, dropped replies in five of five real rounds, by flow or by packet. The guard's margins are two and four hops. There was no time to try more.
+A later independent test, with branches six hops apart, dropped replies in five of five real rounds, by flow or by packet. The guard's margins were two and four hops, and [are gone](long-branch-spoke-for-a-short-one.md).
 
 ## Test
 `tests/budget/test_bunched_errors.py`, which dropped 37 and 43 replies without the fix, and `tests/shard/test_discovery.py`.

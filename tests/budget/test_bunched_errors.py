@@ -128,3 +128,11 @@ def test_repeats_reach_it_by_a_per_packet_balancers_shorter_branch(play, fate):
     drawing.set("lb#", hashed=Hashed.PACKET).set("edge#", quirks=Quirk.REFUSES_UNUSED)
     played = play(DiscoveringUnused, all_listed(drawing))
     assert played.finished and not overrun(drawing, played)
+
+
+def test_flows_reach_it_by_a_branch_that_is_ten_hops_shorter(play):
+    drawing = Drawing(4).sites("core lb m join edge#", 2, 2, [Fate.LATE_UNREACHABLE])
+    drawing.link(" ".join(["lb", *(f"x{n}" for n in range(11)), "join"]))
+    drawing.set("edge#", quirks=Quirk.REFUSES_UNUSED)
+    played = play(DiscoveringUnused, all_listed(drawing))
+    assert played.finished and not overrun(drawing, played)

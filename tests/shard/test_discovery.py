@@ -128,10 +128,7 @@ def test_a_filtered_scouts_silence_speaks_only_for_its_own_vantage():
     assert freed == [1] * (DARK_VANTAGES - 1) + [13]
 
 
-@pytest.mark.parametrize(
-    "has_wavered",
-    [True, pytest.param(False, marks=known_issue("Uneven branches before a dead address"))],
-)
+@pytest.mark.parametrize("has_wavered", [True, False])
 def test_a_silence_keeps_its_place_though_another_packet_took_a_longer_way(has_wavered):
     discovery, requests = Discovery(OUTLOOK), [Request() for _ in range(4)]
     flow = Flow(0, Method.UDP, TARGET, 0, prefix=0)
@@ -147,7 +144,6 @@ def test_a_silence_keeps_its_place_though_another_packet_took_a_longer_way(has_w
     assert not discovery.tick(0.1)
 
 
-@known_issue("Uneven branches before a dead address")
 def test_a_long_branch_does_not_speak_for_a_flow_on_a_much_shorter_one():
     discovery = Discovery(OUTLOOK)
     flow = crowd(discovery)[0].flow
@@ -156,3 +152,13 @@ def test_a_long_branch_does_not_speak_for_a_flow_on_a_much_shorter_one():
     other.flow, other.hop_limit = Flow(flow.vantage, Method.UDP, TARGET, 1), 9
     other.flags, other.footprint = 0, ()
     assert discovery.holds(other)
+
+
+def test_a_flow_that_has_met_silence_is_not_taken_at_its_forecast():
+    discovery = Discovery(OUTLOOK)
+    crowd(discovery)
+    flow, sure = Flow(0, Method.UDP, TARGET, 1, prefix=0), Request()
+    sure.flow, sure.hop_limit, sure.flags, sure.footprint = flow, 9, 0, ((TARGET[::-1], 1.0),)
+    assert not discovery.holds(sure)
+    flow.results[8] = Result(0, Method.UDP, TARGET, 0, 8, Outcome.UNANSWERED)
+    assert discovery.holds(sure)

@@ -25,8 +25,6 @@ from hopfleet.shard.requests import Request, expired_from, toward
 DISCOVERY_S = 3.0  # RFC 4861
 # Of the burst: at first, and once a bunch has been seen.
 FIRST_PART, HELD_PART = 0.3, 0.2
-UNEVEN_HOPS = 2  # by which another flow's way may be shorter
-STRAY_HOPS = 4  # likewise for another packet's, unless its vantage has been refused as near
 LOOK_S = 0.09  # between two looks for places that silences have left
 DARK_VANTAGES = 9  # whose silences speak for all, since the last hop may filter a few
 DARK_S = 5.0  # for which a silence counts
@@ -45,8 +43,8 @@ class Discovery:
         # By address, and the router or vantage past which nothing was held: until when that counts.
         self._dark: dict[tuple[Address, Address | int], float] = {}
         self._unanswered: dict[Address, set[int]] = {}  # the vantages of those
-        # Of the prefixes that hold probes up: the last hop heard, by vantage and by flow, and
-        # counted from each router.
+        # Of the prefixes that hold probes up: the last hop heard, by flow, and counted from each
+        # router.
         self._furthest: dict[int, dict[Address | int, int]] = {}
         self._sent: dict[Address, list[Request]] = {}
         self._waiting: dict[Address, deque[Request]] = {}
@@ -138,7 +136,7 @@ class Discovery:
         """A Time Exceeded."""
         if (furthest := self._furthest.get(toward(flow))) is not None:
             last = self._outlook.last_before(flow, hop)
-            for key, hops in filter(None, [(flow.vantage, hop), (_key(flow), hop), last]):
+            for key, hops in filter(None, [(_key(flow), hop), last]):
                 furthest[key] = max(furthest.get(key, 0), hops)
 
     def take_wavering(self, flow: Flow) -> None:
@@ -200,7 +198,8 @@ class Discovery:
         flow, is_dear = request.flow, self._outlook.dear_refuser(request)
         is_open = not (is_dear or toward(flow) in self._needed)
         named = sum([chance for a, chance in request.footprint if a and a != flow.target])
-        if request.flags & ALIAS or (is_open and named >= SURE and not self._may_stray(request)):
+        is_sure = is_open and named >= SURE and not _has_fallen_silent(flow)
+        if request.flags & ALIAS or (is_sure and not self._may_stray(flow)):
             return math.inf
         last = self._last_before(request)
         if (is_open and self._is_dark(flow, last)) or self._falls_short(request, last):
@@ -225,16 +224,17 @@ class Discovery:
             return True
         is_silent = request.value is not None and request.value.responder is None
         is_open = is_silent and self._now < request.slot + LATE_S
+        if request.flow.prefix != NO_PREFIX:  # a later hop may have answered on a longer branch
+            return is_open
         return is_open and not self._falls_short(request, self._last_before(request))
 
     def _last_before(self, request: Request) -> _Last:
         return self._outlook.last_before(request.flow, request.hop_limit)
 
-    def _may_stray(self, request: Request) -> bool:
+    def _may_stray(self, flow: Flow) -> bool:
         """Behind a per-packet balancer, a probe can take a shorter way than its flow has shown.
-        Repeats come many at a time, so they are not trusted even before such a balancer shows."""
-        flow = request.flow
-        if flow.prefix in self._needed and request.step in _REPEATS:
+        Where discovery is needed, it would be too late to wait until such a balancer shows."""
+        if flow.prefix in self._needed:
             return True
         return bool(self._uneven) and flow.prefix != NO_PREFIX and self._way(flow) in self._uneven
 
@@ -242,17 +242,19 @@ class Discovery:
         return self._outlook.origin(flow), flow.vantage
 
     def _falls_short(self, request: Request, last: _Last) -> bool:
+        """How far other flows came says nothing, since this one's branch may be much shorter."""
         flow, hop = request.flow, request.hop_limit
-        if self._may_stray(request):
-            reached = self._furthest.get(toward(flow), {}).get(flow.vantage, 0)
-            return hop <= reached - STRAY_HOPS and not self._outlook.refuser_of(request)
-        if (furthest := self._furthest.get(toward(flow))) and (
-            hop <= furthest.get(flow.vantage, 0) - UNEVEN_HOPS
-            or hop <= furthest.get(_key(flow), 0)
-            or (last and last[1] <= min(furthest.get(last[0], 0), UNEVEN_HOPS))
-        ):
-            return True
-        return expired_from(flow, hop)
+        if self._may_stray(flow):
+            return False
+        furthest = self._furthest.get(toward(flow), {})
+        is_passed = bool(last and last[1] == 1 and last[0] in furthest)
+        return is_passed or hop <= furthest.get(_key(flow), 0) or expired_from(flow, hop)
+
+
+def _has_fallen_silent(flow: Flow) -> bool:
+    """Past the last hop that it has expired at."""
+    silent = [hop for hop, result in flow.results.items() if result.responder is None]
+    return bool(silent) and not expired_from(flow, max(silent))
 
 
 def _speak_for(unanswered: Collection[int], flow: Flow) -> bool:
