@@ -3,7 +3,7 @@
 import pytest
 
 from hopfleet.core.errors import InputError
-from hopfleet.inputs import parse_prefix, read_blocklist, read_inventory, read_targets
+from hopfleet.inputs import parse_prefix, read_blocklist, read_inventory, read_pairs, read_targets
 
 HOST, NET = "3fff:4::5", "3fff:4::/48"
 
@@ -54,3 +54,30 @@ def test_an_ipv4_row_is_no_header(saved, header, word):
 def test_nor_is_it_in_an_inventory(saved):
     path = saved(f"hostname,ip,role,kind\ncore,192.0.2.1,router,ip\ncore,{HOST},router,ip\n")
     assert [router.name for router in read_inventory(path)] == ["core"]
+
+
+@pytest.mark.parametrize("line", [f"{HOST} 42", f"{HOST},7", f"{HOST}\t109\tresolver"])
+def test_a_small_number_after_a_host_may_be_its_origin(saved, line):
+    with pytest.raises(InputError, match=r"line 2: .* may be a length or an AS number"):
+        read_targets(saved(f"3fff:1::53 64501\n{line}\n"))
+
+
+@pytest.mark.parametrize(
+    ("line", "length", "asn"),
+    [
+        (f"{HOST} AS42", 128, 42),
+        (f"{HOST} /42", 42, 0),
+        ("3fff:4:: 48", 48, 0),
+        (f"{NET}\t64500_64501", 48, 64500),
+        ("3fff:4::\t48\t64500\toffice", 48, 64500),
+    ],
+)
+def test_a_lists_length_and_origin_are_told_apart(saved, line, length, asn):
+    targets = read_targets(saved(line + "\n"))
+    assert (targets.length.tolist(), targets.asn.tolist()) == ([length], [asn])
+
+
+def test_a_pairs_network_is_not_read_without_the_length_beside_it(saved):
+    assert len(read_pairs(saved(f"vantage,network,length\nv0,{HOST},9\nv0,{NET},9\n")).keys) == 2
+    with pytest.raises(InputError, match=r"line 2: .*ADDRESS/LENGTH"):
+        read_pairs(saved("vantage,network,length\nv0,3fff:4::,48\n"))

@@ -1,7 +1,7 @@
 """Pairs of vantage and prefix that a question is about."""
 
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from functools import cache
 from pathlib import Path
 from socket import AF_INET6, inet_pton
@@ -11,9 +11,9 @@ import numpy as np
 
 from hopfleet.core.errors import InputError
 from hopfleet.core.prefix_table import MASKS, Keys, prefix_keys
-from hopfleet.inputs.fields import LENGTHS, parse_name, split_prefix, unguarded
+from hopfleet.inputs.fields import LENGTHS, parse_name, quote, split_prefix, unguarded
 from hopfleet.inputs.source import Source, opened
-from hopfleet.inputs.table import ADDRESS_NAMES, PREFIX_NAMES, Table
+from hopfleet.inputs.table import ADDRESS_NAMES, LENGTH_NAMES, PREFIX_NAMES, Table
 
 MAX_PAIRS = 20_000_000
 PAIRS = {"vantage": ("name", "agent"), "prefix": ("address", "target", "destination")}
@@ -66,6 +66,15 @@ def pair_table(source: Source) -> Table:
     return Table(source, PAIRS, tuple(PAIRS), spare=_SPARE)
 
 
+def pair_rows(table: Table) -> Iterator[tuple[str, str]]:
+    """A column of lengths is not read, as it may as well count a path's hops."""
+    has_lengths = not {"length", *LENGTH_NAMES}.isdisjoint(table.ignored)
+    for vantage, prefix in table.rows():
+        if has_lengths and "/" not in prefix and not any(split_prefix(prefix)[0][8:]):
+            raise ValueError(f"{quote(prefix.strip())} looks like a network; write ADDRESS/LENGTH")
+        yield unguarded(vantage), prefix
+
+
 def read_pairs(path: Path) -> PairList:
     """In the file's order."""
     columns = _Columns()
@@ -76,8 +85,8 @@ def read_pairs(path: Path) -> PairList:
             separator = re.escape(table.separator)
             row = re.compile(f"^{separator.join(cells[n] for n in table.places)}$", re.MULTILINE)
             source.shortcut = lambda block, _: columns.add_block(row, block)
-        for vantage, prefix in table.rows():
-            columns.add(unguarded(vantage), prefix)
+        for vantage, prefix in pair_rows(table):
+            columns.add(vantage, prefix)
     return columns.whole()
 
 

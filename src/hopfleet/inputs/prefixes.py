@@ -6,7 +6,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import cache, partial
-from itertools import chain, islice, pairwise
+from itertools import chain, islice, pairwise, takewhile
 from socket import AF_INET6, inet_pton
 
 import numpy as np
@@ -26,13 +26,13 @@ from hopfleet.inputs.fields import (
     split_prefix,
 )
 from hopfleet.inputs.source import Source
-from hopfleet.inputs.table import ADDRESS_NAMES, PREFIX_NAMES, Table
+from hopfleet.inputs.table import ADDRESS_NAMES, LENGTH_NAMES, PREFIX_NAMES, Table
 
 MAX_PREFIXES = 50_000_000
 
 _COLUMNS = {
     "prefix": PREFIX_NAMES,
-    "length": ("len", "prefix length", "prefix len", "prefixlen", "mask", "netmask"),
+    "length": LENGTH_NAMES,
     "address": ("addresses", "saddr", *ADDRESS_NAMES),
     "asn": ("as", "origin", "origin as", "origin asn", "as number"),
 }
@@ -40,6 +40,7 @@ _BGPDUMP = ("TABLE_DUMP", "BGP4MP")
 _COMMENT = re.compile(r'[\s"]*[#;]')
 _WORD = re.compile(r'[^\s,;|"]+')
 _LENGTH = re.compile(r"/?(\d+)(\.0*)?")  # a data frame saves 48 as 48.0
+_ORIGINS = re.compile(r"(AS)?\d+(\.0*)?(_[\d_]+)?", re.IGNORECASE)
 _PREFIX = re.compile(r":[0-9a-f]*:[0-9a-f]*/\d", re.IGNORECASE)
 _STRAY_LENGTH = re.compile(r"(?<![\w/])(/|(prefix ?len|len|length|mask)\b)[ :=]*\d{1,3}\b", re.I)
 _MASK = re.compile(
@@ -259,15 +260,26 @@ def _list_cells(prefix: str, *rest: str) -> tuple[str, str, str, str]:
         raise ValueError("this is a range; write it as prefixes")
     if "/" not in prefix and (length := _LENGTH.fullmatch(rest[0])) and int(length[1]) <= 128:
         _check_remarks(f"{prefix}/{int(length[1])}", rest)
+        origins = list(takewhile(_ORIGINS.fullmatch, rest[1:]))
+        if not origins and rest[0][0] != "/" and _has_host_bits(prefix, int(length[1])):
+            raise ValueError(
+                f"{quote(rest[0])} may be a length or an AS number; write /{length[1]} "
+                f"right after the address, or AS{length[1]}"
+            )
         # A comma within the first origin makes it an AS set, which names no single origin.
-        is_set = len(rest) > 2 and "_" not in rest[1]
+        is_set = len(origins) > 1 and "_" not in rest[1]
         return prefix, length[1], "", rest[1] if len(rest) > 1 and not is_set else ""
     address, rest = (rest[0], rest[1:]) if rest[0].count(":") > 1 else ("", rest)
     _check_remarks(prefix, rest)
     if prefix.endswith("::") and not address:
         raise ValueError(f"{quote(prefix)} looks like a network, but {quote(rest[0])} is no length")
-    is_asn = rest and rest[0].upper().removeprefix("AS").isdecimal()
-    return prefix, "", address, rest[0] if is_asn else ""
+    return prefix, "", address, rest[0] if rest and _ORIGINS.fullmatch(rest[0]) else ""
+
+
+def _has_host_bits(address: str, length: int) -> bool:
+    with suppress(IPv4Error):
+        return bool(int.from_bytes(split_prefix(address)[0]) % (1 << 128 - length))
+    return False
 
 
 def _check_remarks(prefix: str, remarks: Sequence[str]) -> None:

@@ -19,6 +19,7 @@ SEPARATORS = ",;\t| "
 Columns: TypeAlias = Mapping[str, Sequence[str]]  # each name, with the others that it goes by
 
 PREFIX_NAMES = "prefixes", "ipv6 prefix", "network", "cidr", "subnet", "target", "destination"
+LENGTH_NAMES = "len", "prefix length", "prefix len", "prefixlen", "mask", "netmask"
 ADDRESS_NAMES = "ip", "ipv6", "addr", "ip address", "ipv6 address"
 
 _NAMES = ("name", "router", "vantage")  # columns in which a # may be part of the value

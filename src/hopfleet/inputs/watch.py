@@ -7,8 +7,8 @@ from typing import NamedTuple
 
 from hopfleet.core.job import Prefix, Targets, Vantage
 from hopfleet.core.prefix_table import NO_ROW, PrefixTable, keys_of, prefix_keys
-from hopfleet.inputs.fields import parse_name, parse_prefix, unguarded
-from hopfleet.inputs.pairs import pair_table
+from hopfleet.inputs.fields import parse_name, parse_prefix
+from hopfleet.inputs.pairs import pair_rows, pair_table
 from hopfleet.inputs.source import opened
 
 # Full traces skip no hot router, so each pair adds a reply at every one on its path.
@@ -33,8 +33,8 @@ def read_watched(path: Path, vantages: Sequence[Vantage], targets: Targets) -> W
     pairs: set[tuple[int, int]] = set()
     withdrawn: set[tuple[int, Prefix]] = set()
     with opened(path) as source:
-        for cell, text in pair_table(source).rows():
-            if (name := parse_name(unguarded(cell), "vantage")) not in ids:
+        for cell, text in pair_rows(pair_table(source)):
+            if (name := parse_name(cell, "vantage")) not in ids:
                 raise ValueError(f"no vantage is named {name!r}")
             prefix = parse_prefix(text)
             if (target := int(table.longest(keys_of([prefix]))[0])) == NO_ROW:
