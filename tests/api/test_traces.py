@@ -215,3 +215,22 @@ def test_a_trace_that_ran_out_of_time_is_not_the_callers_mistake(
     with pytest.raises(error, match=said):
         Client([url, url], credentials).trace("v0", prefix(1))
     assert shards._trace.await_count == 1  # every replica would ask the same shard
+
+
+@pytest.mark.parametrize(
+    ("routers", "cancelled", "changes"),
+    [
+        ([1, 2, 60, 61, 4, 5], False, ["path"]),
+        ([1, 2, 60, 61, 4, 5], True, ["unconfirmed"]),
+        ([1, 2, 60, 61], True, ["unconfirmed"]),
+        ([1, 2], True, ["ending"]),
+    ],
+)
+def test_a_cancelled_map_may_lack_the_branch_that_a_trace_takes(
+    serve, credentials, tmp_path, routers, cancelled, changes
+):
+    (sketch := Sketch(1, vantages=1)).route(0, 0, [1, 2, 3, 4, 5])
+    sketch.add("settled", [0], True)
+    backend = SavedMaps([sketch.build(tmp_path, cancelled=cancelled).directory])
+    answering(backend, *routers)
+    assert Client(serve(backend), credentials).trace("v0", prefix(0)).changes == changes

@@ -15,10 +15,16 @@ _OF_A_HOST = {("reached", None), ("dark", None), ("unreachable", ADDRESS_UNREACH
 
 
 def compare(
-    trace: LiveTrace, route: DetailedRoute, is_probed: bool, is_link: IsLink, ends: set[str]
+    trace: LiveTrace,
+    route: DetailedRoute,
+    is_probed: bool,
+    is_link: IsLink,
+    ends: set[str],
+    is_cancelled: bool,
 ) -> list[Kind]:
     """Also marks the hops that are off the mapped path. Rounds may have probed another address.
-    `ends` are the routers at which the pair's branches end."""
+    `ends` are the routers at which the pair's branches end. A round that `is_cancelled` may not
+    have looked for the branch that the trace takes."""
     is_there = _gets_to_end(trace, route, ends)
     expired = [hop for hop in trace.hops if hop.outcome == "time_exceeded"]
     first_turn = [hop for hop in expired if not trace.loop or hop.hop <= trace.loop[0]]
@@ -31,8 +37,11 @@ def compare(
     if trace.ending == route.ending == "reached" and not is_there:
         found = found or _by_length(first_turn, trace, route)
     found = found or _by_interfaces(expired, route)
+    if is_cancelled and "path" in found:
+        found = ["unconfirmed"]
     if ending := _by_ending(trace, route, is_probed, is_there):
-        found += ["unconfirmed"] if trace.provisional else ending
+        is_open = trace.provisional or (is_cancelled and strangers and not is_there)
+        found += ["unconfirmed"] if is_open else ending
     is_unseen = strangers or not is_there or _lacks_a_reply(expired, route, is_link)
     has_unknown = route.status != "traced" or any(at.evidence == "unknown" for at in route.hops)
     if has_unknown or not route.hops or (is_unseen and not found):

@@ -123,7 +123,14 @@ def beside_map(
     probed = octets(map_.index.prefixes.address[[map_.prefix_id(route.prefix)]]).tobytes()
     _add_aliases(map_, route, ids[ids != NONE])
     is_probed = addresses.text(probed) == trace.target
-    changes = compare(trace, route, is_probed, partial(_is_link, map_), _ends(map_, route))
+    changes = compare(
+        trace,
+        route,
+        is_probed,
+        partial(_is_link, map_),
+        _ends(map_, route),
+        map_.manifest.cancelled,
+    )
     return replace(trace, **map_.source, prefix=route.prefix, changes=changes)
 
 
