@@ -93,6 +93,17 @@ def test_a_transient_lasts_until_routing_has_converged(transient):
     assert routers.counters().changed_at_s == (10, 30)
 
 
+@pytest.mark.parametrize("transient", Transient)
+def test_a_link_that_returns_before_routing_has_converged_works_from_then_on(transient):
+    drawing = Drawing().sites("core a b edge", fates=[Fate.ANSWERS])
+    drawn = drawing.reroute("a b edge", "a p edge", 0).network()
+    link = int(drawn.failures["link"][0])
+    plan = Change(Kind.LINK_DOWN, link, 10, transient, 20), Change(Kind.LINK_UP, link, 15)
+    routers = Routers(replace(drawn, failures=drawn.failures[:0], plan=plan))
+    answers = [ask(routers, 0, at_s, 5) for at_s in (0, 16, 31)]
+    assert [each and drawing.names[each.router] for each in answers] == ["b"] * 3
+
+
 @pytest.mark.parametrize(
     ("change", "message"),
     [

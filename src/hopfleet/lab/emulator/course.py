@@ -72,9 +72,11 @@ class Course:
                 self.change(planned, due_s)
 
     def change(self, change: Change, now_s: float) -> Change:
-        """Return it as it is logged."""
+        """Return it as it is logged. It overtakes an unsettled one of its subject."""
         patch = self._patched.patch_for(change)
         change = replace(change, at_s=self._clock() if self._clock else now_s)
+        subject = change.is_of_link, change.subject
+        self._unsettled = [it for it in self._unsettled if (it.is_of_link, it.subject) != subject]
         if change.transient:
             self._unsettled = sorted([*self._unsettled, change], key=attrgetter("settled_s"))
         self._commit([] if _waits(change) else patch, now_s)
