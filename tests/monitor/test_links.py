@@ -6,10 +6,12 @@ import pytest
 
 from hopfleet.core.addresses import text
 from hopfleet.core.job import Prefix
+from hopfleet.events.touching import touched_pairs
 from hopfleet.lab.emulator import Change, Kind
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Source
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
+from hopfleet.maps.reader import Map
 from hopfleet.monitor.monitor import Chart
 from tests.monitor.scenes import FOR_GOOD_S, Scene, backbone, next_round, with_spare
 
@@ -35,6 +37,15 @@ def test_a_link_from_a_silent_router_counts_the_paths_of_all_ways_into_that(tmp_
     scene = Scene(drawing.reroute("core B", "core X Y B", FOR_GOOD_S), tmp_path)
     (watch := scene.watch()).change(scene.fail("core B"))
     assert [(it.kind, it.paths, it.vantages) for it in watch.run(60)] == [("link_down", 18, 3)]
+
+
+def test_all_ways_into_a_silent_router_are_traced_for_its_link(tmp_path):
+    drawing = Drawing().link("core B C").sites("C e# last#", 3, 2).set("core", silent=1)
+    scene = Scene(drawing.reroute("core B", "core X Y B", FOR_GOOD_S), tmp_path)
+    (watch := scene.watch()).change(scene.fail("core B"))
+    (event,) = watch.run(60)
+    pairs = touched_pairs(Map(scene.map), event, 20)
+    assert len({each.vantage for each in pairs}) == event.vantages == 3
 
 
 def test_members_of_an_exchange_are_not_one_link(tmp_path):

@@ -20,6 +20,7 @@ from hopfleet.maps.reader import Map
 MAX_TOUCHING = 20  # the latest
 BESIDE = 2  # hops from a link, within which its way round parts and rejoins
 DRAWS = 5  # for each pair that is wanted
+ANYWHERE = "::/0"
 
 _OF_LINKS = Kind.LINK_DOWN, Kind.LINK_UP
 _OF_REACH = Kind.UNREACHABLE, Kind.REACHABLE
@@ -149,10 +150,20 @@ def _roots(map_: Map, prefixes: Array) -> Array:
     return np.where(table.base[trees] == NONE, trees, table.base[trees])
 
 
+def _across(map_: Map, event: Event, count: int) -> list[Pair]:
+    """A link from a silent router is named after one way into that, and may count the others."""
+    near, far, links = event.near or "", event.far or "", map_.index.links
+    named = crossing_pairs(map_, near, far, count)
+    is_own = (links.near == map_.address_id(near)) & (links.far == map_.address_id(far))
+    if links.gap[is_own].any() and len({each.vantage for each in named}) < event.vantages:
+        return crossing_pairs(map_, ANYWHERE, far, count)
+    return named
+
+
 def _drawn(map_: Map, event: Event, count: int) -> list[Pair]:
     """Pairs that it may touch."""
     if event.kind in _OF_LINKS:
-        return crossing_pairs(map_, event.near or "", event.far or "", count)
+        return _across(map_, event, count)
     prefixes = map_.targets_in(event.prefix) if event.prefix else _known_in_full(map_, event)
     if prefixes is None and event.asn:
         asns = map_.announcements.of_targets(np.arange(len(map_.index.prefixes.key)))
