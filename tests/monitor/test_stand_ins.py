@@ -77,6 +77,38 @@ def test_an_outage_ends_with_a_covering_prefix_that_has_had_it_too(tmp_path):
     assert [(it.subject, it.state) for it in watch.run(60)] == [(event.subject, "")]
 
 
+@pytest.fixture(scope="module")
+def failed_link(tmp_path_factory):
+    """It served the first of two origins, which has more prefixes than it has witnesses."""
+    drawing = Drawing().sites("core P e# last#", 2, 16, [Fate.ANSWERS]).widen("P e0", 2)
+    scene = Scene(drawing, tmp_path_factory.mktemp("map"))
+    (watch := scene.watch()).change(scene.fail("P e0"))
+    (event,) = watch.run(90)
+    assert event.kind == "link_down"
+    return scene, event
+
+
+@pytest.mark.parametrize("has_all_left", [True, False])
+def test_a_failed_link_counts_until_all_of_its_targets_have_left(
+    failed_link, has_all_left, tmp_path
+):
+    (scene, event), shown = failed_link, {each.prefix for each in failed_link[1].witnesses}
+    gone = [n for n in range(16) if has_all_left or scene.network.prefix_text(n) in shown]
+    network, job = scene.network.without_link(scene.link("P e0")), without(scene.job, gone)
+    watch = Watch(network, job, simulate(network, job, tmp_path).map_dir, events=(event,))
+    assert not watch.run(30)
+    assert bool(watch.monitor.retired) == has_all_left
+
+
+def test_an_outage_counts_while_it_may_hold_for_vantages_that_it_does_not_name(tmp_path):
+    scene = Scene(two_origins(), tmp_path, watched=((2, 0),))
+    (event,) = cutting_off(scene.watch(), {2}).run(130)
+    job = dataclasses.replace(scene.job, vantages=scene.job.vantages[:2], watched=())
+    baseline = Chart(job, scene.map).baseline
+    assert has_left_the_job(baseline, event)
+    assert not has_left_the_job(baseline, replace(event, vantages=2))
+
+
 def cutting_off(watch, vantages):
     """From the first origin, past its provider."""
     draft = watch.routers.draft

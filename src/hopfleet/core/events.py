@@ -72,6 +72,7 @@ class Event(msgspec.Struct, frozen=True, kw_only=True):
     rtt_before_ms: float | None = None
     rtt_after_ms: float | None = None
     beside: tuple[str, ...] = ()  # of a link: those of the branches that shared its paths
+    asns: tuple[int, ...] = ()  # of a link: the origins that it served, if few and all known
     flapping: bool = False  # its further changes are held back until it has settled
     may_be_idle: bool = False  # a link that has lost its flows to a better route would look so too
 

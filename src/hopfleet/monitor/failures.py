@@ -149,6 +149,7 @@ class Failures:
         event = course.event(Kind.LINK_DOWN, subject, "down", times, self._prober.now, touched)
         event = replace(event, near=text(near), far=text(far), may_be_idle=loss.may_be_idle)
         event = replace(event, beside=tuple(text(baseline.address(it)) for it in loss.beside))
+        event = replace(event, asns=self._impact.asns_across(ends))
         returned = (each for each in self._known.values() if not each.is_down)
         last = next((it for it in returned if own & it.wires or it.event.subject == subject), None)
         failure = Failure(wires, event, own, loss.settled_at)

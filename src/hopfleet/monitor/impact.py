@@ -14,6 +14,7 @@ from hopfleet.maps.paths import infer
 from hopfleet.monitor.baseline import Baseline, FlowHop
 
 SAMPLED_PAIRS = 100_000
+MOST_ASNS = 32  # that the event of a link names
 
 
 class Touched(NamedTuple):
@@ -59,6 +60,20 @@ class Impact:
 
     def across(self, wires: Collection[tuple[int, int]], seen: Sequence[FlowHop]) -> Touched:
         """Of each (upstream router, far address). The sample may miss what was `seen` there."""
+        pairs = self._crossing(wires)
+        known = {(each.vantage, int(self._baseline.routing_class[each.prefix])) for each in seen}
+        vantages, classes = np.array([*known]).T
+        paths = max(self._scale * self.sizes[self._class[pairs]].sum(), self.sizes[classes].sum())
+        prefixes = self.sizes[np.union1d(self._class[pairs], classes)].sum()
+        return Touched(int(paths), len(np.union1d(self._vantage[pairs], vantages)), int(prefixes))
+
+    def asns_across(self, wires: Collection[tuple[int, int]]) -> tuple[int, ...]:
+        """All of them, or none."""
+        classes, baseline = self._class[self._crossing(wires)], self._baseline
+        origins = np.unique(baseline.origin[np.isin(baseline.routing_class, classes)])
+        return tuple(origins.tolist()) if len(origins) <= MOST_ASNS and all(origins > 0) else ()
+
+    def _crossing(self, wires: Collection[tuple[int, int]]) -> Array:
         router = self._baseline.router
         crossing = [
             np.intersect1d(
@@ -66,12 +81,7 @@ class Impact:
             )
             for upstream, far in wires
         ]
-        pairs = distinct(np.concatenate(crossing))
-        known = {(each.vantage, int(self._baseline.routing_class[each.prefix])) for each in seen}
-        vantages, classes = np.array([*known]).T
-        paths = max(self._scale * self.sizes[self._class[pairs]].sum(), self.sizes[classes].sum())
-        prefixes = self.sizes[np.union1d(self._class[pairs], classes)].sum()
-        return Touched(int(paths), len(np.union1d(self._vantage[pairs], vantages)), int(prefixes))
+        return distinct(np.concatenate(crossing))
 
     def _through(self, addresses: Array) -> Array:
         return ix.low(self._key[rows_under(self._key, addresses)[1]])

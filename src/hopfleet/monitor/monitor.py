@@ -96,7 +96,7 @@ class Monitor:
         self.retired = {
             subject
             for subject, (*_, last) in stories.items()
-            if last.kind is Kind.UNREACHABLE and has_left_the_job(chart.baseline, last)
+            if last.is_outage and has_left_the_job(chart.baseline, last)
         }
         in_turn = sorted(stories.values(), key=lambda story: story[-1].is_shared)
         prober.tasks.spawn(self._run([partial(resume[it[-1].kind], it) for it in in_turn]))

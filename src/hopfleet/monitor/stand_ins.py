@@ -6,10 +6,11 @@ origin, is evidence only if it is on record as having crossed that link, or lost
 
 from collections.abc import Iterable
 
+import numpy as np
 from msgspec.structs import replace
 
 from hopfleet.core.addresses import parse
-from hopfleet.core.events import Event, Witness
+from hopfleet.core.events import Event, Kind, Witness
 from hopfleet.maps.arrays import NONE
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import Baseline, End, FlowHop
@@ -61,9 +62,13 @@ def of_reroute(baseline: Baseline, witness: Witness) -> FlowHop:
 
 def has_left_the_job(baseline: Baseline, event: Event) -> bool:
     """Whether all of an outage's prefixes or vantages have, and not just its witnesses'."""
-    names = {each.name for each in baseline.job.vantages}
-    kept = [it for it in event.witnesses if it.vantage in names or is_everyones(baseline, event)]
-    is_sample = event.prefixes > len({it.target for it in event.witnesses})
+    names, witnesses = {each.name for each in baseline.job.vantages}, event.witnesses
+    has_others = event.vantages > len({each.vantage for each in witnesses})
+    has_others |= is_everyones(baseline, event)
+    kept = [each for each in witnesses if each.vantage in names or has_others]
+    if event.kind is Kind.LINK_DOWN:
+        return bool(witnesses) and not (kept and _may_be_behind(baseline, event))
+    is_sample = event.prefixes > len({each.target for each in witnesses})
     if kept and is_sample and (baseline.target[baseline.origin == event.asn] != NONE).any():
         return False
     prefixes = (_of_lost(baseline, event, each).prefix for each in kept)
@@ -78,6 +83,15 @@ def flow_of(baseline: Baseline, event: Event, witness: Witness) -> FlowHop:
     if flow.prefix == NONE and prefix:
         return flow._replace(prefix=baseline.prefix_id(prefix))
     return flow
+
+
+def _may_be_behind(baseline: Baseline, link: Event) -> bool:
+    """Whether the map may have a target that the link would serve."""
+    shown = {each.prefix or f"{each.target}/128" for each in link.witnesses}
+    if any(len(baseline.map.targets_in(each)) for each in shown):
+        return True
+    is_sample = link.prefixes > len(shown)
+    return is_sample and (not link.asns or bool(np.isin(baseline.origin, link.asns).any()))
 
 
 def _of_lost(baseline: Baseline, event: Event, witness: Witness) -> FlowHop:
