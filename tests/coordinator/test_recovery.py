@@ -208,6 +208,22 @@ def test_a_cancelled_map_that_traced_nothing_is_the_latest_but_ousts_no_other(cl
     assert simulate(scenario()) == kept
 
 
+@pytest.mark.parametrize(
+    ("maps", "kept"), [("GCC", [1, 3]), ("GGC", [2, 3]), ("GCG", [1, 3]), ("CCC", [2, 3])]
+)
+def test_cancelled_maps_never_oust_the_last_whole_one_before_the_latest(cluster, maps, kept):
+    async def scenario():
+        store = (await cluster.start()).client()
+        for number, kind in enumerate(maps, 1):
+            made = replace(manifest(number), cancelled=kind == "C")
+            write_manifest(built := cluster.built("map"), made)
+            await store.publish(number, number, built, epoch=1)
+            await Catalogue(store).prune(number, keep_maps=2)
+        return await cluster.client().versions(len(maps))
+
+    assert simulate(scenario()) == kept
+
+
 def test_a_backup_that_lacks_its_newest_map_gives_the_one_before(cluster):
     async def scenario():
         store = await rounds(cluster, 1, 1)

@@ -4,16 +4,18 @@ from types import SimpleNamespace
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from hopfleet.control.tenure import Holder, holder_key
-from hopfleet.coordinator import calls
+from hopfleet.coordinator import calls, reporting
 from hopfleet.coordinator.calls import Observed, Office
 from hopfleet.coordinator.detours import Junction, Route
 from hopfleet.coordinator.events import mount_events
 from hopfleet.coordinator.state import State, as_record
 from hopfleet.coordinator.status import _unwatched
+from hopfleet.core.events import Kind
 from hopfleet.net import Role, Server, Unavailable
-from tests.coordinator.test_recovery import probing
+from tests.coordinator.test_recovery import manifest, probing, rounds
 from tests.store.conftest import cluster  # noqa: F401
 from tests.store.test_events import Leader
 from tests.support.events import change
@@ -67,6 +69,21 @@ def test_a_worker_that_is_cut_from_the_leader_reports_by_way_of_another(fleet):
         return await route.call(calls.HISTORY, 0.0)
 
     assert [each.subject for each in simulate(scenario())] == ["l"]
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_a_reroute_counts_until_a_whole_round_has_mapped_it(cluster, is_cancelled):  # noqa: F811
+    async def scenario():
+        store, leader = await rounds(cluster, 1), await Leader(cluster, 1).ready()
+        await leader.report([change("route", at=150.0, kind=Kind.REROUTED)])
+        state = State().published(replace(manifest(2), cancelled=is_cancelled))
+        server = Server(network := Switch(delay_s=0.01).network("a"))
+        Junction(network, REPLICAS[:1]).mount(server)
+        mount_events(server, SimpleNamespace(state=state, store=store), lambda: leader)
+        await server.listen(REPLICAS[0])
+        return await Route(network, REPLICAS[0], REPLICAS[:1]).call(reporting.MONITORING, None)
+
+    assert simulate(scenario()).open.get(Kind.REROUTED, 0) == is_cancelled
 
 
 def test_the_status_says_when_nothing_monitors():

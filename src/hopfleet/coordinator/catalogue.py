@@ -13,7 +13,8 @@ from hopfleet.store import NotKept, Store
 class Worth(IntEnum):
     EMPTY = 0  # an outage's
     BLANK = 1  # may be the latest, but traced nothing, as when it was cancelled at once
-    GOOD = 2
+    CANCELLED = 2  # after it had traced something
+    GOOD = 3
 
 
 class Catalogue:
@@ -38,7 +39,7 @@ class Catalogue:
         if latest is None or latest.traced:
             return latest.version if latest else 0
         earlier = await self._store.versions(latest.version)
-        return await self._newest(earlier, Worth.GOOD) or latest.version
+        return await self._newest(earlier, Worth.CANCELLED) or latest.version
 
     async def baseline_before(self, version: int) -> int:
         """The last earlier map of a whole round, or 0."""
@@ -48,13 +49,18 @@ class Catalogue:
                     return each
         return 0
 
+    async def watched(self, latest: Manifest) -> Manifest:
+        """That of the map which the monitor goes by."""
+        earlier = 0 if latest.is_baseline else await self.baseline_before(latest.version)
+        return await self.manifest(earlier) if earlier else latest
+
     async def prune(self, round: int, keep_maps: int, keep_hops: int | None = None) -> None:
         """Let go of the batches before that round's, and of the maps not `worth_keeping`. Maps
         older than the last `keep_hops` good ones lose their hop results."""
         worths = {each: await self._worth(each) for each in await self.versions()}
         kept = worth_keeping(worths, keep_maps)
         await self._store.prune(round, min(kept, default=0), worths.keys() - kept)
-        good = [version for version, worth in worths.items() if worth is Worth.GOOD]
+        good = [version for version, worth in worths.items() if worth >= Worth.CANCELLED]
         if keep_hops and len(good) > keep_hops:
             await self._store.prune_hops(good[-keep_hops])
 
@@ -75,17 +81,25 @@ class Catalogue:
                 self._worths[version] = Worth.GOOD
             else:
                 untraced = Worth.EMPTY if manifest.is_empty else Worth.BLANK
-                self._worths[version] = Worth.GOOD if manifest.traced else untraced
+                traced = Worth.CANCELLED if manifest.cancelled else Worth.GOOD
+                self._worths[version] = traced if manifest.traced else untraced
         return self._worths[version]
 
 
 def worth_keeping(worths: Mapping[int, Worth], keep_maps: int) -> set[int]:
     """The last `keep_maps` good maps, and the latest. The last blank ones fill up to `keep_maps`,
-    and the last empty ones to one more, unless they are older than all of a full set."""
-    good, blank, empty = (
+    and the last empty ones to one more, unless they are older than all of a full set.
+
+    Cancelled ones count as good. But they never oust the last whole map before the latest, which
+    the monitor and `diff` go by.
+    """
+    whole, cancelled, blank, empty = (
         sorted((version for version in worths if worths[version] is worth), reverse=True)
-        for worth in (Worth.GOOD, Worth.BLANK, Worth.EMPTY)
+        for worth in (Worth.GOOD, Worth.CANCELLED, Worth.BLANK, Worth.EMPTY)
     )
-    kept = {*(good + blank)[:keep_maps], *sorted(good + blank)[-1:]}
+    latest = sorted(whole + cancelled + blank)[-1:]
+    baseline = [each for each in whole if each not in latest][:1]
+    ranked = dict.fromkeys(baseline + sorted(whole + cancelled, reverse=True) + blank)
+    kept = {*[*ranked][:keep_maps], *latest}
     first = min(kept) if len(kept) >= keep_maps else 0
     return kept.union([each for each in empty if each > first][: keep_maps + 1 - len(kept)])

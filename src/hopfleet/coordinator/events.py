@@ -10,6 +10,7 @@ from typing import NoReturn
 
 from hopfleet.control.tenure import holders
 from hopfleet.coordinator import calls, reporting
+from hopfleet.coordinator.catalogue import Catalogue
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.state import read_state
 from hopfleet.coordinator.view import View
@@ -186,8 +187,15 @@ async def _is_held(view: View, office: calls.Office) -> bool:
 
 
 def mount_events(server: Server, view: View, writer: Callable[[], EventWriter | None]) -> None:
-    def mapped_at() -> float:
-        return view.state.manifest.started if view.state.manifest else 0.0
+    mapped: dict[str, float] = {}  # by the latest map's id: when the watched one was begun
+
+    async def count(*_: object) -> Monitoring:
+        nonlocal mapped
+        if (latest := view.state.manifest) is None:
+            return ready().monitoring(0.0)
+        if latest.id not in mapped:
+            mapped = {latest.id: (await Catalogue(view.store).watched(latest)).started}
+        return ready().monitoring(mapped[latest.id])
 
     def ready() -> EventWriter:
         if (found := writer()) and found.is_ready and found.leads():
@@ -211,4 +219,4 @@ def mount_events(server: Server, view: View, writer: Callable[[], EventWriter | 
     server.handle(calls.HISTORY, tell)
     server.handle(calls.OPEN, lambda *_: list(ready().saved.open.values()))
     server.handle(reporting.READ, lambda query, _: ready().page(query))
-    server.handle(reporting.MONITORING, lambda *_: ready().monitoring(mapped_at()))
+    server.handle(reporting.MONITORING, count)
