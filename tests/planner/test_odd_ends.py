@@ -218,3 +218,13 @@ def test_a_lowered_refusal_from_a_loopback_that_cannot_be_probed(tmp_path, monke
     refuse_from_loopback(monkeypatch, network, *drawing.routers("edge"))
     result = Round(network, network.job(), tmp_path, drawing.names)
     assert result.ends() == {("unreachable", "edge", 5)}
+
+
+@pytest.mark.parametrize("protocol", ["udp", "icmp"])
+@pytest.mark.parametrize(("silent", "longer"), [("q0", "s t"), ("q0 q1", "s t u")])
+def test_a_short_branchs_arrival_hides_no_silent_routers_of_a_long_one(silent, longer, protocol):
+    drawing = Drawing().sites(f"core fork join agg {silent} edge#", 4, 3, [Fate.ANSWERS])
+    drawing.link(f"fork {longer} join").set("fork", hashed=Hashed.PACKET).set("q#", silent=True)
+    network = drawing.network()
+    for seed in range(10):
+        assert not Count(network, network.job(settings=Settings(protocol=protocol)), seed).wrong()

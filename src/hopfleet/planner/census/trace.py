@@ -24,6 +24,7 @@ class Trace(trace.Trace):
         "since",
         "sweeps",
         "twin",
+        "unanswered",
     )
 
     flow: Flow
@@ -33,6 +34,7 @@ class Trace(trace.Trace):
         self.since = since  # when it began, or when the last probe left that told more of its end
         self.earlier_flow: int | None = None  # the number of one that is in its loop sooner
         self.awaited = 0  # the hop limit of a probe that drew nothing, not even a late error
+        self.unanswered = 0  # the highest hop limit of a probe that drew nothing
         self.long_looks = 1  # past the top, once it is finished
         self.looked_past = 0  # a hop, after which a predecessor has taken the long look
         self.twin: Address | None = None  # another vantage's last hop, which may be this one's
@@ -58,6 +60,8 @@ class Trace(trace.Trace):
         super().take(result)
         if is_new or known != (self.top, not self.refusal):
             self.since = max(self.since, result.time)
+        if not result.responder:
+            self.unanswered = max(self.unanswered, hop)
         if not result.responder and round(result.wait_s, 3) >= DISCOVERY_S:  # saved in 32 bits
             self.awaited = max(self.awaited, hop)
 

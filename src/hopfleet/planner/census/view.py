@@ -245,9 +245,13 @@ class View:
 
     async def _ask_host_again(self, trace: Trace, record: RouterRecord) -> None:
         """The route may have grown longer since it answered. Or a per-packet balancer has sent
-        it a probe by a shorter branch than the router's."""
-        top = trace.top
-        answers = await self.asker.ask_of(trace, [(top + 1, NOBODY)] * constants.HOST_TRIES, "host")
+        it a probe by a shorter branch than the router's, where others meet a silent router."""
+        top, answers = trace.top, list[Result]()
+        for hop in range(top + 1, top + 2 + constants.SHORT_LOOK):
+            wave = await self.asker.ask_of(trace, [(hop, NOBODY)] * constants.HOST_TRIES, "host")
+            answers += wave
+            if trace.top > top or all(each.responder for each in wave):
+                break
         self._is_fickle |= trace.has_two_lengths
         if trace.top == top and any(each.responder for each in answers):
             await self._take_usual(trace)
@@ -364,8 +368,10 @@ class View:
         """The last hop at which a router may be."""
         if trace.arrival is None:
             return constants.LONGEST_PATH
-        is_doubtful = self._is_fickle or self._record_at_top(trace).passes > 0
-        return max(distance(trace.arrival) - 1, trace.top + is_doubtful)
+        further = [further for further, _ in self._record_at_top(trace).onward]
+        if self._is_fickle:  # a longer branch may have met silent routers so far
+            further += 1, min(trace.unanswered + 1 - trace.top, constants.LONG_LOOK)
+        return max(distance(trace.arrival) - 1, trace.top + max(further, default=0))
 
     def _is_on_rare_branch(self, record: RouterRecord) -> bool:
         """Or so it may be: a router with a tight limit looks the same."""
@@ -387,10 +393,12 @@ class View:
         else:
             missing = constants.FICKLE_MISSES if self._is_fickle else min(self._context.loss, 0.5)
             tries = max(least, min(record.tries(missing), constants.MOST_TRIES))
+        most = self._horizon(trace) - top
         wanted = dict.fromkeys(range(1, look + 1), 1.0) | {1: tries}
+        if self._is_fickle:  # each probe draws its branch, past a silent router too
+            wanted |= dict.fromkeys(range(1, (most if trace.arrival else look) + 1), tries)
         for further, _ in record.onward:
             wanted[further] = tries
-        most = self._horizon(trace) - top
         return [top + n for n in wanted if n <= most and trace.misses.get(top + n, 0) < wanted[n]]
 
     def is_usual(self, trace: Trace, record: RouterRecord) -> bool:
