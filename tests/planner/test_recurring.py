@@ -1,9 +1,12 @@
 """Two VRFs of one router, red and blue, answer from one loopback."""
 
+from dataclasses import replace
+
 import pytest
 
+from hopfleet.core.job import Budget, Router
 from hopfleet.lab.emulator.drawing import Drawing
-from hopfleet.lab.emulator.tables import Hashed
+from hopfleet.lab.emulator.tables import Fate, Hashed, Source
 from hopfleet.lab.simulator import Conditions
 from hopfleet.lab.simulator.faults import Incident, Mishap
 from hopfleet.shard.notebook import gather
@@ -63,3 +66,43 @@ def test_a_router_behind_per_packet_branches_of_two_lengths_is_not_taken_for_one
     network = drawing.set("core", hashed=Hashed.PACKET).network()
     result = Round(network, network.job(), tmp_path)
     assert not len(gather(result.run.batches)["stand_ins"])
+
+
+def listed_as_one(drawing, out, *groups, seed=0):
+    network = drawing.network()
+    inventory = [
+        Router(k, tuple(a for n in drawing.routers(k) for a in network.addresses_of(n)), Budget())
+        for k in groups
+    ]
+    job = replace(network.job(), inventory=tuple(inventory))
+    return Round(network, job, out, drawing.names, seed=seed).check_promises()
+
+
+@pytest.mark.parametrize("fate", [Fate.ANSWERS, Fate.DARK, Fate.UNREACHABLE])
+@pytest.mark.parametrize("way", ["red# firewall# blue#", "red# blue#"])
+def test_a_listed_last_hop_that_is_passed_twice_stands_twice(tmp_path, way, fate):
+    drawing = Drawing(4).sites(f"core out border# {way}", 2, 4, [fate])
+    result = listed_as_one(drawing, tmp_path, "red0 blue0", "red1 blue1")
+    assert result.score.paths.accuracy.share == 1
+
+
+@pytest.mark.parametrize("shares_a_way", [False, True])
+@pytest.mark.parametrize("other", ["y1 y2", "y1"])
+def test_a_listed_router_that_forwards_by_ingress_is_no_balancer(tmp_path, other, shares_a_way):
+    drawing = Drawing(4, "gw# up#").link("up0|up1 red x1 x2 out").link(f"up2|up3 blue {other} out")
+    drawing.sites("out border# edge#", 3, 4)
+    if shares_a_way:
+        drawing.sites("red|blue shared edge#", 1, 4).set("shared", source=Source.LOOPBACK)
+    result = listed_as_one(drawing, tmp_path, "red blue")
+    assert result.path(0, 1) == "gw0 up0 red x1 x2 out border0 edge0"
+    assert result.score.paths.accuracy.share == 1, result.score.render(examples=5)
+
+
+def test_some_prefixes_end_at_the_first_pass_of_a_listed_router(tmp_path):
+    drawing = Drawing(4).sites("core out border red firewall blue", 1, 6)
+    drawing.sites("core out border red", 1, 6)
+    network = drawing.network()
+    network.routes["asn"] = network.routes["asn"][0]
+    drawing.network = lambda: network
+    score = listed_as_one(drawing, tmp_path, "red blue").score
+    assert score.paths.accuracy.share == 1, score.render(examples=5)

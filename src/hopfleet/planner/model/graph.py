@@ -227,6 +227,15 @@ class Graph:
             self._apart.add(interface)
             self._move([interface], Node(interface.address))
 
+    def is_listed(self, interface: Interface) -> bool:
+        return interface.address in self._listed
+
+    def part(self, earlier: Interface, later: Interface) -> None:
+        """One flow has passed both, so not even the inventory makes them one node."""
+        if earlier.node is later.node:
+            self._apart.add(earlier)
+            self._move([earlier], Node(earlier.address))
+
     def part_before(self, far: Node) -> None:
         """`far` may hide its ingress, so leading to the same addresses of it makes no interfaces
         one router. Those that lead nowhere else stay together only as parallel links."""

@@ -1,10 +1,11 @@
 """Addresses that answer one flow at two hops, as a router's two VRFs do from one loopback.
 
 Such an address does not tell where on its way a flow is. So paths show it as they show a
-link-local one, between the routers before and after it.
+link-local one, between the routers before and after it. Where a last hop's two passes have an
+address each, the first is only kept apart from the second.
 """
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import replace
 
 from hopfleet.core.addresses import Address, is_identity
@@ -18,6 +19,7 @@ from hopfleet.planner.tracing.proving import Proving, router_of
 class Recurring:
     def __init__(self, prober: Prober, proving: Proving, proofs: Group) -> None:
         self.addresses: set[Address] = set()
+        self.first_passes: set[Address] = set()  # of a router that answers again from another
         self._prober, self._proving, self._proofs = prober, proving, proofs
         self._trials: dict[tuple[Address, int], Task[None]] = {}  # by vantage too
         self._ends: dict[tuple[Address, int], Task[None]] = {}  # by prefix too
@@ -34,26 +36,31 @@ class Recurring:
                 continue
             if (other := hops.setdefault(address, hop)) != hop and address not in self.addresses:
                 if (key := (address, flow.vantage)) not in self._trials:
-                    work = self._try(flow.again(), address, *sorted((hop, other)))
+                    work = self._try(flow.again(), dict.fromkeys((hop, other), address))
                     self._trials[key] = self._prober.tasks.spawn(work)
                 if not self._trials[key].done:
                     return self._trials[key]
         return None
 
-    def look_past(self, flow: Flow, hop: int, last_hop: Address) -> Task[None]:
-        """Walks stop at the census's last hop, so one in each tree asks whether it answers further
-        on too. Another tree's prefix may end at the first of the two."""
+    def look_past(
+        self, flow: Flow, hop: int, last_hop: Address, aliases: Collection[Address]
+    ) -> Task[None]:
+        """Walks stop at the census's last hop, so one in each tree asks whether its router answers
+        further on too. Another tree's prefix may end at the first of the two."""
         if (key := (last_hop, flow.prefix)) not in self._ends:
-            self._ends[key] = self._prober.tasks.spawn(self._look(flow.again(), hop, last_hop))
+            work = self._look(flow.again(), hop, last_hop, aliases)
+            self._ends[key] = self._prober.tasks.spawn(work)
         return self._ends[key]
 
-    async def _look(self, flow: Flow, hop: int, address: Address) -> None:
+    async def _look(
+        self, flow: Flow, hop: int, address: Address, aliases: Collection[Address]
+    ) -> None:
         for at in range(hop + 1, hop + 1 + constants.RECURRING_WITHIN):
             after = await self._prober.probe(flow, at, [(None, 0.9)], ("twofold", flow.prefix))
             if not (after and after.quoted_hop_limit and (router := router_of(after))):
                 return
-            if router == address:
-                return await self._try(flow, address, hop, at)
+            if router in aliases:
+                return await self._try(flow, {hop: address, at: router})
 
     def prove_links(self, flow: Flow) -> None:
         """No tree has the links to and from these addresses, but the map does."""
@@ -65,24 +72,24 @@ class Recurring:
     async def _prove(self, flow: Flow, hop: int) -> None:
         await self._proving.prove(flow, hop, hop + 1)
 
-    async def _try(self, flow: Flow, address: Address, first: int, second: int) -> None:
+    async def _try(self, flow: Flow, passes: dict[int, Address]) -> None:
         """A loop comes round for ever, and per-packet branches shift an address now and then."""
+        (first, address), (second, again) = sorted(passes.items())
         try:
             turns = second + constants.LOOP_TURNS * (second - first)
             if turns > constants.LONGEST_PATH:
                 return
             for turn in range(constants.PROOF_TURNS // 2):
-                if (
-                    turn < constants.PROBE_TRIES
-                    and await self._answer(flow, turns, None) == address
-                ):
+                if turn < constants.PROBE_TRIES and await self._answer(flow, turns, None) == again:
                     return
                 for hop in first, second:
-                    if await self._answer(flow, hop, address) != address:
+                    if await self._answer(flow, hop, passes[hop]) != passes[hop]:
                         return
         except Unsent:
             return
-        if address not in self.addresses:
+        if address != again:
+            self.first_passes.add(address)
+        elif address not in self.addresses:
             self.addresses.add(address)
             self._prober.note("stand_ins", stand_in(address), address)
 

@@ -110,8 +110,9 @@ class Walk:
                 await self._ask(Advice([], hop + 2, [(at.address, 0.5)]), hop, free, last)
                 continue
             if self._reading.ends_at(at, hop, free, last):
-                if at is tree.goal and not tree.loops and self._step in ("span", "graft"):
-                    await self._tracer.recurring.look_past(self._flow, hop, at.address)
+                if (goal := tree.goal) and not tree.loops and self._step in ("span", "graft"):
+                    if await self._is_first_pass(at, hop, goal):
+                        continue
                     if await self._has_met_recurring(at, legs):
                         return None
                 return [*legs, self._last_leg(at, hop, free)]
@@ -140,6 +141,17 @@ class Walk:
                 legs += _inferred_legs(advice.path[:-1], Evidence.BRIDGED)
                 legs.append(_Leg(link.near, at, link.between, evidence))
         return None
+
+    async def _is_first_pass(self, at: Interface, hop: int, goal: Interface) -> bool:
+        """Whether the flow comes to the last hop's router again, as in another VRF."""
+        recurring = self._tracer.recurring
+        if at is not goal and not (at.node is goal.node and self._graph.is_listed(at)):
+            return False
+        aliases = {each.address for each in goal.node.interfaces}
+        await recurring.look_past(self._flow, hop, at.address, aliases)
+        if is_first := at is not goal and at.address in recurring.first_passes:
+            self._graph.part(at, goal)
+        return is_first
 
     async def _has_met_recurring(self, at: Interface, legs: list[_Leg]) -> bool:
         """Whether it has taken such an address for a router, so that another walk must try."""

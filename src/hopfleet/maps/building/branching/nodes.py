@@ -1,7 +1,7 @@
 """Nodes: the addresses behind which a path goes on in the same way.
 
-Mostly that is a router. But one that answers from its egress is a node for each next router, and
-aliases that no probe has confirmed count if they lead to the same interface.
+Mostly that is a router. But one that answers from its egress, or forwards by its ingress, is a node
+for each next router. Aliases that no probe has confirmed count if they lead to the same interface.
 """
 
 from collections.abc import Iterable
@@ -73,9 +73,32 @@ def find_nodes(index: ix.Index, identity: Array, ends: Array, views: Array) -> A
     router = _joined(router, a[agree], b[agree])
 
     a, b = _reply_sources(index, router, identity, views)
+    by_ingress = _are_chosen_by_ingress(index, _joined(router, a, b), a, b)
+    chosen, a, b = np.append(a[by_ingress], b[by_ingress]), a[~by_ingress], b[~by_ingress]
     router = _joined(router, a, b)
     has_faces = np.isin(router, router[a]) & ~varies(router, views)
-    return _renamed(np.where(has_faces, router, parted(router)))
+    node = np.where(has_faces, router, parted(router))
+    return _renamed(ix.pair_key(node, _sides(index, chosen) * ~has_faces))
+
+
+def _are_chosen_by_ingress(index: ix.Index, router: Array, a: Array, b: Array) -> Array:
+    """Whether each two that seem to be reply sources are two routers, between which the one before
+    chooses by its way in, as with two VRFs. They lead on apart, or the inventory has both."""
+    links, listed = index.links, index.addresses.inventory
+    onward = distinct(ix.pair_key(links.near, router[links.far])[links.doubt == 0])
+    leads_on = np.bincount(ix.high(onward), minlength=len(router)) > 0
+    are_two: Array = leads_on[a] & leads_on[b] & (_in_common(onward, a, b) == 0)
+    are_two |= (listed[a] != listed[b]) & (listed[a] != NONE) & (listed[b] != NONE)
+    are_two &= _in_common(distinct(ix.pair_key(links.far, links.near)), a, b) == 0
+    return are_two
+
+
+def _sides(index: ix.Index, chosen: Array) -> Array:
+    """By address, a number that those share which lead to one of the `chosen`, and else 0."""
+    links, count = index.links.take(np.isin(index.links.far, chosen)), len(index.addresses.router)
+    _, a, b = neighbours(distinct(ix.pair_key(links.far, links.near)))
+    sides: Array = (components(count, a, b) + 1) * np.isin(np.arange(count), links.near)
+    return sides
 
 
 def _renamed(group: Array) -> Array:
