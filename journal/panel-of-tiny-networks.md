@@ -12,7 +12,7 @@ The profiles were `rough`, `field`, `narrow`, `plain` with 3% per-packet routers
 | under 99% of links | 11 | 5 |
 | under 95% of paths | 18 | 7 |
 
-Every false link or hop came at 50 times `churn` or more. One link is [mended](bugs/passing-loop-left-its-way-back.md), and [the others](bugs/passing-loop-that-few-probes-met.md) are not.
+Every false link or hop came at 50 times `churn` or more. One link is [mended](bugs/passing-loop-left-its-way-back.md), and [the others](bugs/passing-loop-that-few-probes-met.md) were later.
 Such a map has 200 to 350 links, so one bundle or one silent branch misses a gate. Four failing networks were run again on the earlier code, and each missed a gate there too.
 
 | not examined further | what it missed |

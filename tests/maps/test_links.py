@@ -5,7 +5,6 @@ import pytest
 
 from hopfleet.core.findings import Purpose
 from hopfleet.core.probes import Outcome
-from tests.support.known import known_issue
 from tests.support.maps import Sketch, path_of, short
 
 
@@ -269,7 +268,6 @@ def test_unless_it_leads_back_over_the_link_that_it_came_by(tmp_path, leads_on, 
     assert verdicts(sketch, tmp_path)[near, far, 0] == why
 
 
-@known_issue("A passing loop that few probes meet")
 def test_nor_is_a_step_a_link_by_which_a_flow_came_back_to_a_router(tmp_path):
     """The prefix does not loop, and the first of the two answers from 2 is outdated."""
     sketch = Sketch()

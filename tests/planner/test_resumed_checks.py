@@ -6,7 +6,7 @@ from hopfleet.core.findings import RECHECK, Purpose
 from hopfleet.core.probes import Method, Outcome, Result
 from hopfleet.planner.changes.rechecks import Rechecks
 from hopfleet.shard.notebook import Notebook, gather
-from hopfleet.topology.outages import OUTAGE_S
+from hopfleet.topology.outages import OUTAGE_S, REFUTING
 from tests.planner.test_proving import TARGET, Bench
 from tests.support.instant import InstantProber, address
 
@@ -56,3 +56,13 @@ def test_a_silence_is_asked_about_again_unless_it_has_been_borne_out(repeats, is
     rechecks = Rechecks(prober, saved(*silences, *((RECHECK, 3, *it) for it in repeats)), print)
     prober.run(rechecks.finish())
     assert bool(prober.sent) == is_sent
+
+
+@pytest.mark.parametrize(("usual_hop", "repeats"), [(1, REFUTING), (3, 0)])
+def test_a_reply_that_only_the_second_look_drew_is_asked_for_again(usual_hop, repeats):
+    """It may be a passing loop's, unless it comes from that router's own distance."""
+    replies = iter([{"outcome": Outcome.TIME_EXCEEDED, "responder": address("a")}])
+    prober = InstantProber(lambda *_: next(replies, None))
+    rows = saved(("span", usual_hop, "a", 0.0), *[("span", 3, None, 1.0)] * 4)
+    prober.run(Rechecks(prober, rows, print).finish())
+    assert sum(result.time >= 2 * OUTAGE_S for _, result in prober.sent) == repeats

@@ -8,8 +8,9 @@ import pyarrow.compute as pc
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import NO_PREFIX, RECHECK, Purpose
-from hopfleet.core.probes import Method, Result
+from hopfleet.core.probes import Method, Outcome, Result
 from hopfleet.planner.probing import Flow, Footprint, Prober
+from hopfleet.topology import outages
 
 WAVE = 4
 RARE_WAY_TURNS = 224  # in which a way that one packet in 32 takes shows, but for once in 1,000
@@ -51,6 +52,19 @@ async def repeat(prober: Prober, sent: Sent, footprint: Footprint, kin: Hashable
     if sent.vantage not in prober.alive:
         return None
     return await prober.probe(sent.again(), sent.hop_limit, footprint, (RECHECK, kin), sent.wait_s)
+
+
+async def try_to_refute(prober: Prober, sent: Sent) -> None:
+    """Repeat it an outage later, until its router answers or the builder will set that aside."""
+    sent = sent._replace(purpose=Purpose.SAMPLE)
+    await prober.until(outages.due(sent.time))
+    footprint, stray = [(sent.responder, 0.9)], (sent.responder, Outcome.TIME_EXCEEDED)
+    for _ in range(outages.REFUTING):  # in turn, as a silence may be a drained bucket's
+        result = await repeat(prober, sent, footprint, sent.prefix)
+        if not result or (result.responder, result.outcome) == stray:
+            return
+        if result.responder:
+            footprint = [(result.responder, 0.6), (sent.responder, 0.3)]
 
 
 async def count_losses(

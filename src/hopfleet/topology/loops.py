@@ -12,6 +12,7 @@ from hopfleet.core.addresses import Address, share_a_link
 from hopfleet.core.probes import LONG_LOOK
 from hopfleet.topology.trace import Trace, WayBack
 
+SHORTEST_TURN = 2  # hops
 USUAL_ENDS = 16  # at a router, which make it likelier to be a loop's last than one that has none
 
 # Counts, by hop, the other paths that have ended at a router.

@@ -29,7 +29,7 @@ from hopfleet.maps.arrays import (
 from hopfleet.maps.building.compact import AddressBook
 from hopfleet.maps.building.displacements import changed_answers
 from hopfleet.maps.building.selection import Selection
-from hopfleet.maps.building.verifier import refuted_replies
+from hopfleet.maps.building.verifier import Turns, refuted_replies
 from hopfleet.maps.hops import Outdated, flow_hashes, flow_keys
 from hopfleet.maps.labels import Labels, words
 from hopfleet.maps.sightings import (
@@ -130,14 +130,14 @@ def write_hops(
     """The `listeners` get the results of each part too."""
     folder = map_dir / HOPS
     folder.mkdir(exist_ok=True)
-    outdated = Outdated(found, len(labels.prefixes))
+    outdated, turns = Outdated(found, len(labels.prefixes)), Turns(found, book)
 
     def write(n: int) -> _Part:
         hops = _recognise_hosts(selection.read(selection.parts[n]), found["expiring"])
         hops = _restore_quotes(hops, found["lowering"])
         for hear in listeners:
             hear(hops)
-        return _write_part(folder / f"part-{n:05}.parquet", hops, book, labels, outdated)
+        return _write_part(folder / f"part-{n:05}.parquet", hops, book, labels, outdated, turns)
 
     parts = in_threads(write, range(len(selection.parts)), threads=PARTS_AT_ONCE)
     return _add_up(selection, parts, book)
@@ -294,6 +294,7 @@ def _write_part(
     book: AddressBook,
     labels: Labels,
     outdated: Outdated,
+    turns: Turns,
 ) -> _Part:
     table, keys = part.combine_chunks(), ("prefix", "vantage", "hop_limit", "outcome")
     key = ix.reply_key(*(to_numpy(table[name]) for name in keys))
@@ -365,6 +366,8 @@ def _write_part(
         blank = Sightings(*(np.zeros_like(column[sure]) for column in earlier))
         kept = blank._replace(key=earlier.key[sure], weight=earlier.weight[sure])
         sightings = merge([sightings, kept])
+    proving = purpose != Purpose.SAMPLE
+    turned = turns.unproved(heard.take(proving), prefix[proving])
     is_alias = purpose == Purpose.ALIAS
     arrived = mapping & (shown == Outcome.REACHED)
     sample = table.filter(purpose == Purpose.SAMPLE)
@@ -386,7 +389,7 @@ def _write_part(
         overshoots=distinct(key[mapped & (heard.responder == NO_HOP)]),
         arrivals=distinct(ix.pair_key(prefix[arrived], vantage[arrived])),
         sightings=sightings,
-        proofs=np.concatenate(proofs),
+        proofs=np.setdiff1d(np.concatenate(proofs), turned),
         habits=habits,
         changes=changed_answers(table, heard),
         sample=sample.filter(pc.invert(pc.is_in(sample["step"], pa.array([RECHECK])))),

@@ -9,17 +9,55 @@ import pyarrow as pa
 from hopfleet.core.findings import Ending, Findings
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, hashed, octets, run_starts, to_numpy
+from hopfleet.maps.arrays import NONE, Array, hashed, last_rows, octets, run_starts, to_numpy
+from hopfleet.maps.building.compact import AddressBook
 from hopfleet.maps.hops import flow_hashes, outdated_ids
 from hopfleet.maps.labels import is_traced
-from hopfleet.maps.sightings import Habits, link_key
+from hopfleet.maps.sightings import NO_HOP, Answers, Habits, link_key, proved, sight
 from hopfleet.topology import outages, rules
+from hopfleet.topology.loops import SHORTEST_TURN
 
 
 def verified_links(links: ix.Links, proofs: Array) -> ix.Links:
     """Paths are inferred along likely links too, but only those with their own proof are links."""
     lacks_proof = (links.doubt == 0) & ~np.isin(link_key(links.near, links.far, links.gap), proofs)
     return replace(links, doubt=np.where(lacks_proof, np.uint8(ix.UNCONFIRMED), links.doubt))
+
+
+class Turns:
+    """A flow that comes back to a router, toward a prefix that does not loop, has met a loop that
+    passed. Its way back is no link, though it held for as long as a proof takes."""
+
+    def __init__(self, found: Findings, book: AddressBook) -> None:
+        prefix, ending = (to_numpy(found["ends"][name]) for name in ("prefix", "ending"))
+        rows = last_rows(prefix.astype(np.int64))
+        self._straight = prefix[rows][ending[rows] < Ending.LOOP]
+        self._recurring = book.ids(found["stand_ins"]["shown"])
+
+    def unproved(self, heard: Answers, prefix: Array) -> Array:
+        """The keys of the pairs whose proof rests on such replies."""
+        back = _comebacks(heard)
+        back = back[np.isin(prefix[back], self._straight)]
+        back = back[~np.isin(heard.responder[back], self._recurring)]
+        if not len(back):
+            return np.zeros(0, np.int64)
+        rest = heard._replace(responder=heard.responder.copy())
+        rest.responder[back] = NO_HOP
+        rows = np.flatnonzero(np.isin(heard.flow, heard.flow[back]))
+        with_them, without = (proved(sight(each.take(rows))[0]) for each in (heard, rest))
+        found: Array = np.setdiff1d(with_them, without)
+        return np.setdiff1d(found, proved(sight(rest)[0])) if len(found) else found
+
+
+def _comebacks(heard: Answers) -> Array:
+    """The rows of replies from an address that their flow has met before, a turn or more nearer."""
+    rows = np.flatnonzero(heard.responder >= 0)
+    meeting = hashed(heard.flow[rows], heard.responder[rows])
+    order = np.lexsort((heard.id[rows], meeting))
+    rows, starts = rows[order], run_starts(meeting[order])
+    # Each meeting's hops lie below all those before, so that one running minimum serves them all.
+    hop = heard.hop[rows] - (np.arange(len(starts)) << 8).repeat(np.diff(starts, append=len(rows)))
+    return np.compress(hop >= np.minimum.accumulate(hop) + SHORTEST_TURN, rows)
 
 
 def verify_ends(index: ix.Index, found: Findings, *, is_timed: bool, cancelled: bool) -> None:

@@ -4,10 +4,10 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from hopfleet.core.addresses import Address
 from hopfleet.core.probes import MAX_HOP_LIMIT, Outcome
 from hopfleet.maps.arrays import Array, hashed, octets, to_numpy
 
-SHORTEST_TURN = 2  # hops, of a loop
 SLOTS = 1 << 22  # several for each pair of vantage and router in a large shard
 
 
@@ -23,8 +23,7 @@ class Distances:
         is_router = pc.and_kleene(is_router, pc.not_equal(hops["responder"], hops["target"]))
         replies = hops.select(["hop_limit", "responder"]).filter(is_router)
         hop, responder = map(to_numpy, replies.columns)
-        key = hashed(senders[to_numpy(is_router)], *octets(responder).view("<u4").T)
-        slot, tag = (key >> 24) % len(self._tags), (key >> 48).astype(np.uint16) | 1
+        slot, tag = self._find(senders[to_numpy(is_router)], responder)
         is_new = self._tags[slot] != tag
         self._tags[slot[is_new]], self._hops[slot[is_new]] = tag[is_new], MAX_HOP_LIMIT
         is_own = self._tags[slot] == tag
@@ -32,3 +31,11 @@ class Distances:
         looped = np.zeros(len(hops), bool)
         looped[to_numpy(is_router)] = is_own & (hop >= self._hops[slot] + turn)
         return looped
+
+    def is_nearest(self, sender: int, router: Address, hop: int) -> bool:
+        slot, tag = self._find(np.array([sender]), np.frombuffer(router, "S16"))
+        return bool(self._tags[slot] == tag and self._hops[slot] == hop)
+
+    def _find(self, senders: Array, routers: Array) -> tuple[Array, Array]:
+        key = hashed(senders, *octets(routers).view("<u4").T)
+        return (key >> 24) % len(self._tags), (key >> 48).astype(np.uint16) | 1

@@ -15,16 +15,25 @@ import pyarrow.compute as pc
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import NAMELESS
-from hopfleet.core.findings import RECHECK, Findings
+from hopfleet.core.findings import RECHECK, Findings, Purpose
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Group
 from hopfleet.maps.arrays import Array, hashed, to_numpy
 from hopfleet.maps.hops import flow_hashes
 from hopfleet.planner import constants
-from hopfleet.planner.changes.distances import SHORTEST_TURN, SLOTS, Distances
+from hopfleet.planner.changes.distances import SLOTS, Distances
 from hopfleet.planner.probing import Prober
-from hopfleet.planner.repeats import RARE_WAY_TURNS, Sent, count_losses, originals, repeat, sent_in
+from hopfleet.planner.repeats import (
+    RARE_WAY_TURNS,
+    Sent,
+    count_losses,
+    originals,
+    repeat,
+    sent_in,
+    try_to_refute,
+)
 from hopfleet.topology import outages, rules
+from hopfleet.topology.loops import SHORTEST_TURN
 
 ROWS_AT_ONCE = 500  # some 5 ms of work; a shard that stalls misses its slots
 # The census asks again by itself, and nothing in a map rests on the other two.
@@ -187,10 +196,26 @@ class Rechecks:
         if sent.responder is None and self._prober.learned_rate(router):
             return None  # its limit explains the silence
         if outages.got_through(result.outcome, result.code, is_target):
+            self._doubt(sent, result)
             return result
         # The map would show this refusal, which may be an outage's too.
         self._take(sent._replace(responder=result.responder, time=result.time), 0, False)
         return None
+
+    def _doubt(self, sent: Sent, reply: Result) -> None:
+        """A path would list this reply, which may be a passing loop's, unless its prefix is traced
+        again. One from where the vantage usually meets that router is none."""
+
+        async def refute() -> None:
+            await self._prober.until(outages.due(reply.time))
+            if not self._is_outdated(sent):
+                await try_to_refute(self._prober, sent._replace(responder=router, time=reply.time))
+
+        router, hop = reply.responder, sent.hop_limit
+        is_listed = sent.purpose == Purpose.MAP and reply.outcome is Outcome.TIME_EXCEEDED
+        is_listed &= router != reply.target
+        if is_listed and router and not self._distances.is_nearest(sent.vantage, router, hop):
+            self._checks.start(refute())
 
 
 def _name(sent: Sent) -> tuple[Address, int, int]:

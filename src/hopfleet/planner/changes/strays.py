@@ -5,6 +5,8 @@ from an address to which no link leads. Their probes are sent again, and the bui
 reply that is not repeated. Only saved rows are read, so a successor finds the same.
 """
 
+from functools import partial
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -13,10 +15,10 @@ from hopfleet.core.findings import NO_PREFIX, RECHECK, Ending, Purpose
 from hopfleet.core.probes import MAX_HOP_LIMIT, Outcome
 from hopfleet.maps.arrays import Array, hashed, octets, to_numpy
 from hopfleet.planner import constants
-from hopfleet.planner.changes.distances import SHORTEST_TURN, SLOTS, Distances
-from hopfleet.planner.repeats import Sent, repeat, sent_in
+from hopfleet.planner.changes.distances import SLOTS, Distances
+from hopfleet.planner.repeats import Sent, sent_in, try_to_refute
 from hopfleet.planner.tracing.tracer import Tracer
-from hopfleet.topology import outages
+from hopfleet.topology.loops import SHORTEST_TURN
 
 RARE = 8  # replies alike, at most
 _LOOKING_PAST_ENDS = pa.array(["census", RECHECK])
@@ -63,7 +65,8 @@ class Strays:
         tasks, probes = self._tracer.tasks, list[Sent]()
         suspects, self._suspects = self._suspects, []
         await tasks.gather(among(rows) for rows in suspects if rows)
-        await tasks.each(probes, self._ask, min(len(probes), constants.MOST_WALKS))
+        ask = partial(try_to_refute, self._prober)
+        await tasks.each(probes, ask, min(len(probes), constants.MOST_WALKS))
 
     def _are_odd(self, rows: pa.Table) -> Array:
         prefix, vantage, hop, slot = (
@@ -82,14 +85,3 @@ class Strays:
         is_past = hop > self._lengths[prefix] + slack
         found: Array = is_past | is_odd & (self._counts[slot] <= RARE)
         return found
-
-    async def _ask(self, sent: Sent) -> None:
-        prober, sent = self._prober, sent._replace(purpose=Purpose.SAMPLE)
-        await prober.until(outages.due(sent.time))
-        footprint, stray = [(sent.responder, 0.9)], (sent.responder, Outcome.TIME_EXCEEDED)
-        for _ in range(outages.REFUTING):  # in turn, as a silence may be a drained bucket's
-            result = await repeat(prober, sent, footprint, sent.prefix)
-            if not result or (result.responder, result.outcome) == stray:
-                return
-            if result.responder:
-                footprint = [(result.responder, 0.6), (sent.responder, 0.3)]
