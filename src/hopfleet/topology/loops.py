@@ -65,11 +65,20 @@ def is_plain(trace: Trace) -> bool:
     """Whether no other flow could show more of where its loop turns, if it has one."""
     if not trace.turn:
         return True
-    if trace.is_fickle or _is_unreadable(trace):
+    if trace.is_fickle or _is_unreadable(trace) or may_begin_later(trace):
         return False
     if _is_way_back(trace) is not None:
         return True
     return trace.way_back is not WayBack.OPEN and _fits(trace)
+
+
+def may_begin_later(trace: Trace) -> bool:
+    """Whether its loop's last router follows an address that any router may answer from. The first
+    such answer may be from one before the loop, and the last hop then comes a hop later."""
+    if not trace.turn or _is_way_back(trace) is not False:
+        return False
+    first, last = (trace.routers.get(hop) for hop in (trace.turn[0], trace.turn[-1]))
+    return bool(first and last and trace.names_router(last) and not trace.names_router(first))
 
 
 def is_a_guess(trace: Trace, ends_at: EndsAt) -> bool:

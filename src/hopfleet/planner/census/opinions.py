@@ -14,6 +14,7 @@ from hopfleet.planner.census.records import RouterRecord
 from hopfleet.planner.census.trace import Trace
 from hopfleet.planner.census.view import View
 from hopfleet.topology.ends import End, is_quoted
+from hopfleet.topology.loops import may_begin_later
 
 
 class Opinion(NamedTuple):
@@ -107,6 +108,7 @@ class Jury:
                 one.trace.arrival is not None,
                 one.address not in self._stops,  # though it may have targets of its own
                 one.view.vantage == passer,
+                not may_begin_later(one.trace),
                 votes,
                 one.network in self.networks or one.address.startswith(holder),
                 sum(other.network == one.network for other in opinions),
