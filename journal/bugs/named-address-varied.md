@@ -16,12 +16,16 @@ the named address lay.
 
 ## Fix
 
-The whole prefix is checked, as the manual says. That also covers a named address that lies inside a
-more specific target.
+The 65,536 addresses around the named one are checked. That also covers a named address that lies
+inside a more specific target.
+
+At first the whole prefix was. An independent test of the maps then found 5 of 12 branches behind a
+balancer that hashes the destination, since one far /64 of each prefix was blocked.
 
 ## Test
 
 `tests/inputs/test_whole.py`: `test_a_named_address_is_not_varied_into_anothers_space`.
+`tests/inputs/test_targets.py`: `test_only_what_meets_its_own_block_fixes_a_named_address`.
 
 ## Cost
 

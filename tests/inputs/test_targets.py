@@ -185,6 +185,24 @@ def test_a_named_address_is_kept_and_only_varied_within_its_prefix(saved):
     ]
 
 
+@pytest.mark.parametrize(
+    ("other", "free_bits"),
+    [
+        ("2001:db8:0:ffff::/64", 16),
+        ("2001:db8:0:5::1:0/112", 16),
+        ("2001:db8:0:5::8000/113", 0),
+        ("2001:db8:0:5::/112", 0),
+        ("2001:db8:0:4::/62", 0),
+    ],
+)
+@pytest.mark.parametrize("is_blocked", [False, True])
+def test_only_what_meets_its_own_block_fixes_a_named_address(saved, other, free_bits, is_blocked):
+    content = "prefix,address\n2001:db8::/48,2001:db8:0:5::1\n2001:db8::/32,\n"
+    content += f"{other},\n" * (not is_blocked)
+    targets = read_targets(saved(content), [parse_prefix(other)] * is_blocked)
+    assert ("2001:db8::/48", "2001:db8:0:5::1", free_bits, 0) in rows(targets)
+
+
 def test_the_picked_address_avoids_more_specifics_and_blocked_space(saved):
     content = "2001:db8::/32\n2001:db8::/48\n2001:db9::/48\n2001:dba::/127\n"
     blocklist = [parse_prefix("2001:db8:1::/48"), parse_prefix("2001:db9::/32")]

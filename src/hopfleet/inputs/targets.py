@@ -117,7 +117,8 @@ def _aim(targets: Listing, blocklist: Sequence[Prefix]) -> Targets:
 
     block[:, 15] |= free_bits > 0  # address 0 is the routers' anycast address
     np.copyto(block, targets.address, where=named[:, None])
-    free_bits[named & taken.crowded(128)[len(blocklist) :]] = 0
+    shared = np.flatnonzero(named & taken.crowded(128)[len(blocklist) :])
+    free_bits[shared[taken.meets(block[shared], targets.length[shared])]] = 0
     return Targets(targets.network, targets.length, block, free_bits, targets.asn)
 
 
@@ -140,6 +141,17 @@ class _Space:
         crowded = np.zeros(len(length), bool)
         crowded[self._order[:-1]] = ~nonzero(network[1:] & block_mask ^ network[:-1])
         return crowded
+
+    def meets(self, address: NDArray[np.uint8], length: NDArray[np.uint8]) -> NDArray[np.bool_]:
+        """Of addresses in crowded prefixes of these lengths: whether a more specific prefix has any
+        of the block in which each may vary."""
+        widest = 128 - MAX_FREE_BITS
+        meets, shortened = length >= widest, np.minimum(self.length, widest)
+        for each in np.unique(shortened).tolist() if len(address) else ():
+            theirs = (self.network[shortened == each] & MASKS[each]).view("S16")
+            rows = np.flatnonzero(length < each)
+            meets[rows] |= np.isin((address[rows] & MASKS[each]).view("S16"), theirs).ravel()
+        return meets
 
     @cached_property
     def _sorted_keys(self) -> list[int]:
