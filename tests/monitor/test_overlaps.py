@@ -172,3 +172,13 @@ def test_a_link_that_returns_to_its_bundle_relieves_no_other(tmp_path):
     assert not next_round(watch, tmp_path) + watch.run(60)
     told = after(scene, watch, scene.mend("A B"), Change(Kind.LINK_DOWN, scene.link("A B") + 1))
     assert told == ["link_down A B", "link_up A B"]
+
+
+@pytest.mark.parametrize("unknown", ["up#", "D", "last#"])
+def test_hops_that_the_map_lacks_make_no_reroute_of_a_failed_link(unknown, tmp_path):
+    drawing = Drawing().link("core S A B C D E").sites("E e# last#", 3, 2, [Fate.ANSWERS])
+    drawing.reroute("A B", "A X B", FOR_GOOD_S).set(unknown, silent=1)
+    scene = Scene(drawing, tmp_path)
+    scene.network.routers["silent"] = 0
+    (watch := scene.watch()).change(scene.fail("A B"))
+    assert scene.told(watch.run(150)) == ["link_down A B"]

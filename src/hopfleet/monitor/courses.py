@@ -138,6 +138,18 @@ class Course:
                 run = []
         return [each for each in (*found, (range(start, LONGEST_PATH), run)) if each[1]]
 
+    def has_moved_at(self, hop: int) -> bool:
+        """Whether the stretch with this strange hop has replaced a router that the round heard
+        from this flow, or has another length. Otherwise the map may simply lack it."""
+        old = {self.wires.baseline.address(id): at for id, at in self.listed.items()}
+        old |= {address: at for at, address in self.before.items()}
+        known = {at: old[it] for at, it in self.named.items() if at not in self.strange}
+        near = max((at for at in known if at < hop), default=0)
+        far = min((at for at in known if at > hop), default=0)
+        start, end, met = known.get(near, 0), known.get(far, LONGEST_PATH), self.hops.values()
+        has_replaced = any(start < at < end and it not in met for at, it in self.before.items())
+        return has_replaced or bool(far and far - near != end - start)
+
     @cached_property
     def strange(self) -> Hops:
         """Its routers that no branch of its pair's path has."""

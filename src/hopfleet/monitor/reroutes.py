@@ -72,7 +72,7 @@ class Reroutes:
 
     def is_news(self, course: Course, is_watched: bool) -> bool:
         """Whether it has left its pair's branches, other than as an event has said."""
-        if not (course.differing and self._failures.unexplained(course)):
+        if not (course.differing and self._moves(course)):
             return False
         flow_hop = course.flow_hop
         known = self._known.get(self._baseline.origin.item(flow_hop.prefix))
@@ -107,7 +107,7 @@ class Reroutes:
         changed = list(compress(asked, await self._prober.tasks.gather(asks)))
         changed += beyond  # now past the end, perhaps
         courses = await self._asker.traces([*dict.fromkeys(changed)][:TRACED])
-        others = [each for each in courses if each.differing and failures.unexplained(each)]
+        others = [each for each in courses if each.differing and self._moves(each)]
         if not (others or is_watched or await self._ends_elsewhere(first)):
             return
         # The map may lack the branch by which one vantage crossed a failed link.
@@ -125,13 +125,17 @@ class Reroutes:
         if still and not still[0].has_left(first.strange) and self.is_news(first, is_watched):
             self._known[origin] = reroute
             reroute.panel.move(moved)
-            self._tell(reroute, first, min(failures.unexplained(first)), times, touched)
+            self._tell(reroute, first, min(self._moves(first)), times, touched)
             reroute.unmoved = {self._pair_of(each.flow_hop) for each in unmoved}
+
+    def _moves(self, course: Course) -> list[int]:
+        """Its new hops that no link explains. A link may have changed its answers elsewhere."""
+        return [*filter(course.has_moved_at, self._failures.unexplained(course))]
 
     async def _is_told(self, course: Course) -> bool:
         """Whether other origins' events stand for it: a balancer has gained a branch, which many
         share, or very many have moved to one way."""
-        if not (hops := self._failures.unexplained(course)):
+        if not (hops := self._moves(course)):
             return True
         new, at = {course.hops[hop] for hop in hops}, course.flow_hop.at(hops[0])
         met = [
@@ -153,7 +157,7 @@ class Reroutes:
     ) -> tuple[list[Course], list[Course], Touched]:
         """These, and those of a fair sample that have moved with them. Then those that have not."""
         baseline, samples, asker = self._baseline, self._samples, self._asker
-        new = {each.hops[hop] for each in seen for hop in self._failures.unexplained(each)}
+        new = {each.hops[hop] for each in seen for hop in self._moves(each)}
         unmoved: list[Course] = []
 
         async def moved_among(flow_hops: list[FlowHop]) -> list[Course]:
