@@ -57,3 +57,11 @@ def test_an_unlisted_last_hop_whose_echoes_come_back_by_chains_of_five_lengths(t
     all_fast(drawing).set("hub", inventory=False, rate=100, burst=10, fragments=Fragments.NONE)
     network = scattered(drawing.network())
     assert not overrun(drawing, play(network, network.job(), tmp_path, limit_s=20))
+
+
+@known_issue("Strangers at a tight listed router's distance")
+def test_a_tight_router_without_echoes_holds_up_no_other_networks_last_hops(tmp_path):
+    drawing = Drawing(4, seed=1).sites("core b# edge#", 10, targets=20).sites("core x tight", 1, 1)
+    drawing.set(" ".join(drawing.names), echoes=False, port_reply=PortReply.NONE)
+    network = scattered(drawing.set("tight", inventory=True, rate=12).network())
+    assert play(network, network.job(), tmp_path, limit_s=150).finished

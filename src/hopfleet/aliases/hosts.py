@@ -91,7 +91,7 @@ class Hosts:
         np.add.at(replies, columns[is_error], 1)
         due = columns[replies[columns] >= due_at[columns]].tolist()
         timed = columns[is_timed], answers[is_timed]
-        due += self._positions.record(*timed)
+        due += self._positions.record(*timed, np.array(self._tight_listed))
         due += self._steps.record(columns[hops := is_error & is_timed], answers["flow_hop"][hops])
         self.revisit(self._addresses[column] for column in due)
         self._describe(*timed)
@@ -197,19 +197,18 @@ class Hosts:
         is_mute_egress = not position.is_echoed and identities.may_be_egresses(identity)
         first = self._vicinities.place(columns, position, near, is_mute_egress)
         kind = is_whole, is_lodger, is_adrift, self._addresses[first]
-        beside = () if is_whole else self._listed_beside(identity, position, near)
+        beside = () if is_whole else self._listed_beside(identity, position)
         return host, Standing(position.seen_by, is_located, is_settled, *kind, beside)
 
-    def _listed_beside(
-        self, identity: Address, position: Position, near: Columns
-    ) -> tuple[Address, ...]:
+    def _listed_beside(self, identity: Address, position: Position) -> tuple[Address, ...]:
         """Without Echoes, most addresses seem to lie beside some router. Only tight ones count."""
         identities, positions = self._identities, self._positions
         if position.is_echoed:
             there = positions.echoing_alike(position, np.array(self._listed))
         elif self._tight_listed:
-            there = near[np.isin(near, self._tight_listed)]
-            there = there[~positions.are_echoed(there) & (positions.votes(position, there) > 0)]
+            there = np.array(self._tight_listed)
+            there = there[~positions.are_echoed(there)]
+            there = there[positions.votes(position, there) > 0]
         else:
             return ()
         names = dict.fromkeys(identities.name_of(self._addresses[each]) for each in there)

@@ -61,8 +61,9 @@ class Positions:
         self._table: Places = np.zeros((LANDMARKS + max(vantages, 1), 1), np.uint16)
         self._most = MOST_PLACES // len(self._table)
 
-    def record(self, columns: Columns, answers: NDArray[np.void]) -> list[int]:
-        """Take replies, and return the addresses that have just answered their last landmark.
+    def record(self, columns: Columns, answers: NDArray[np.void], tight: Columns) -> list[int]:
+        """Take replies. Return the addresses that have just answered their last landmark, and those
+        without Echoes in whose place a vantage has just seen its first reply from a `tight` one.
 
         The last column stays empty, and stands for all beyond it.
         """
@@ -71,9 +72,15 @@ class Positions:
             self._table = np.pad(self._table, ((0, 0), (0, needed + needed // 4 - width)))
         is_echo = answers["id"] == ECHOED
         seen = places(answers["reply_hop_limit"], 2 * answers["delay_s"])
-        np.maximum.at(self._table, (answers["vantage"] + LANDMARKS * ~is_echo, columns), seen)
+        rows = answers["vantage"] + LANDMARKS * ~is_echo
+        firsts = np.flatnonzero((self._table[rows, columns] == 0) & np.isin(columns, tight))
+        np.maximum.at(self._table, (rows, columns), seen)
         echoed = columns[is_echo]
         located: list[int] = echoed[self._table[:LANDMARKS, echoed].all(axis=0)].tolist()
+        firsts = firsts[~is_echo[firsts] & ~self.are_echoed(columns[firsts])]
+        for row, place in dict.fromkeys(zip(rows[firsts], seen[firsts], strict=True)):
+            there = np.flatnonzero(agree(self._table[row], np.array([place])))
+            located += there[~self.are_echoed(there)].tolist()
         return located
 
     def of(self, columns: Sequence[int]) -> Position:
@@ -104,7 +111,7 @@ class Positions:
 
     def votes(self, position: Position, columns: Columns) -> NDArray[np.int64]:
         """For each address, the rows that see it there, less those that see it elsewhere."""
-        seen = self._table[position.rows[:, None], columns]
+        seen = self._table[position.rows[:, None], columns.clip(max=self._table.shape[1] - 1)]
         each = 2 * agree(seen, position.places) - (seen > 0)
         is_echoed_alike = each[: LANDMARKS * position.is_echoed].sum(axis=0) == LANDMARKS
         votes: NDArray[np.int64] = each.sum(axis=0)
