@@ -29,15 +29,22 @@ GATEWAY, FOUR = b"\xfe" * 8, "a|b|c|d"
         (Fate.UNREACHABLE, 200, 16, FOUR),
         (Fate.ANSWERS, 1_000, 16, FOUR),
         (Fate.ANSWERS, 200, 0, "a|b|c|d agg"),
-        pytest.param(
-            Fate.ANSWERS, 200, 0, FOUR, marks=known_issue("A router that holds many /128 targets")
-        ),
+        (Fate.ANSWERS, 200, 0, FOUR),
     ],
 )
 def test_they_are_charged_to_it(tmp_path, monkeypatch, fate, origins, free_bits, ways):
+    check(tmp_path, monkeypatch, fate, origins, free_bits, ways)
+
+
+@known_issue("A router that holds many /128 targets")
+def test_a_tight_one_that_holds_single_addresses(tmp_path, monkeypatch):
+    check(tmp_path, monkeypatch, Fate.ANSWERS, 200, 0, FOUR, rate=30)
+
+
+def check(tmp_path, monkeypatch, fate, origins, free_bits, ways, **budget):
     drawing = all_listed(Drawing(4).sites(f"core {ways} edge", origins, 2_000 // origins, [fate]))
     drawing.set(f"core {ways.replace('|', ' ')}", rate=1_000, burst=100)
-    network = drawing.set("edge", echoes=True).network()
+    network = drawing.set("edge", echoes=True, **budget).network()
     [edge] = drawing.routers("edge")
 
     class Gateway(routers.Routers):

@@ -21,6 +21,7 @@ from hopfleet.topology.trace import distance
 # So many of an origin's errors go to a sample: at first, and once it has as many as it keeps.
 FIRST_STEP, LATER_STEP, KEPT_SAMPLES = 4, 64, 16
 SAMPLE_RANK = -1  # ahead of the probes that it makes safe
+_BEHIND = b"\xffbehind"  # with a router's address, a name for what lies right behind it
 
 
 class Gateways:
@@ -33,6 +34,7 @@ class Gateways:
         # Of each origin: for refusals, and for the targets' own errors.
         self._firsts = [deque[Address | None](maxlen=KEPT_SAMPLES) for _ in range(2)]
         self._sampled: set[int] = set()  # prefixes
+        self._joins: dict[Address, Address] = {}  # of the names behind parallel routers
 
     def behind(self, flow: Flow, error: Result) -> Address | None:
         """The router to charge for an Unreachable, if that is not its sender."""
@@ -50,9 +52,13 @@ class Gateways:
             self._sampled.add(flow.prefix)
             self._prober.tasks.spawn(self._sample(kind, flow, error))
         if found := self._found.get(kind):
-            return found[count % len(found)]
-        (firsts := self._firsts[is_host]).rotate()
-        return firsts[0] if firsts else shadow(b"gateway", 0)
+            router = found[count % len(found)]
+        else:
+            (firsts := self._firsts[is_host]).rotate()
+            router = firsts[0] if firsts else shadow(b"gateway", 0)
+        if router and router.startswith(_BEHIND):  # joined first, since shadows collide
+            return shadow(self._joined(router), 0)
+        return router
 
     async def _sample(self, kind: bytes, flow: Flow, error: Result) -> None:
         own = replace(flow, results={}, purpose=Purpose.LINK, rank=SAMPLE_RANK)
@@ -63,12 +69,31 @@ class Gateways:
             own.target = flow.target[:15] + bytes([flow.target[15] ^ self._other(flow.prefix)])
             router = await self._expire(own, hop)
         else:  # nothing can expire there, so all that lie right behind one router count as one
-            await self._expire(own, hop - 1)
-            before = self._outlook.last_before(own, hop)
-            router = shadow(before[0] if before else kind, 0)
+            router = await self._name_by_router_before(own, hop) or shadow(kind, 0)
         if kind not in self._found:
             self._firsts[is_host].append(router)
         self._found[kind].append(router)
+
+    async def _name_by_router_before(self, flow: Flow, hop: int) -> Address | None:
+        """Another flow may come by a parallel router. Unless its reply has as far to go, that is
+        one on a longer branch, and would chain a whole region's last hops together."""
+        other = replace(flow, results={}, number=(flow.number + len(self._sampled)) & 0xFFFF)
+        names: list[Address] = []
+        for each in flow, other:
+            await self._expire(each, hop - 1)
+            if not (before := self._outlook.last_before(each, hop)):
+                return names[0] if names else None
+            names.append(_BEHIND + before[0])
+        one, two = (each.results[hop - 1].reply_hop_limit for each in (flow, other))
+        first, last = sorted(map(self._joined, names))
+        if one == two > 0 and first != last:
+            self._joins[last] = first
+        return names[0]
+
+    def _joined(self, name: Address) -> Address:
+        while name in self._joins:
+            name = self._joins[name]
+        return name
 
     async def _expire(self, flow: Flow, hop: int) -> Address | None:
         result = await self._prober.probe(flow, hop, (), ("gateway",)) if hop > 0 else None
