@@ -3,12 +3,14 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from hopfleet.coordinator.config import read_config
 from hopfleet.coordinator.greetings import Basis, own_greeting
 from hopfleet.coordinator.growth import Growth
 from hopfleet.coordinator.roster import Roster
 from hopfleet.coordinator.stored_set import store_newcomers
+from hopfleet.net import Refused
 from tests.support.simulated_loop import simulate
 
 
@@ -31,3 +33,36 @@ def test_it_follows_any_replica_to_a_new_host(tmp_path, moved, hosts):
         return lists[-1]
 
     assert simulate(counted()) == config_of(hosts + "abcde"[len(hosts) :]).addresses
+
+
+@pytest.fixture
+def three(tmp_path):
+    text = 'credentials = "k"\ndata = "data"\n[job]\ntargets = "t"\nvantages = "v"\n'
+    text += "".join(f'[[replica]]\nname = "{name}"\nhost = "{name}"\n' for name in "abc")
+    (path := tmp_path / "fleet.toml").write_text(text)
+    return read_config(path)
+
+
+@pytest.mark.parametrize("control", ["embedded", "etcd"])
+def test_newcomers_with_another_control_store_are_not_accepted(three, control):
+    async def accepted():
+        lone = replace(three, control="embedded", replicas=three.replicas[:1])
+        growth = Growth(lone, roster := Roster(lone, "a", None, Basis.ADMITTED))
+        growth._invite(three.replicas, None)
+        for name in "bc":
+            greeting = own_greeting(replace(three, control=control), name, Basis.NOTHING)
+            roster._hear(replace(greeting, has_copy=True))
+        if control == "etcd":
+            with pytest.raises(Refused, match="`control` is embedded on a, but etcd on b"):
+                growth._invite(three.replicas, None)
+        return growth._due()
+
+    assert simulate(accepted()) == (three.replicas if control == "embedded" else ())
+
+
+def test_accepted_newcomers_count_whatever_the_control_store_has_become(three):
+    async def accepted():
+        store_newcomers(lone := replace(three, replicas=three.replicas[:1]), "a", three.replicas)
+        return Growth(lone, Roster(lone, "a", None, Basis.ADMITTED)).accepted
+
+    assert simulate(accepted()) == three.replicas

@@ -13,7 +13,7 @@ from hopfleet.coordinator.greetings import Basis
 from hopfleet.coordinator.replica import _Replica
 from hopfleet.coordinator.roster import Roster, admit
 from hopfleet.coordinator.state import State, encode_state
-from hopfleet.coordinator.stored_set import read_homes, store_list
+from hopfleet.coordinator.stored_set import read_homes, store_list, store_newcomers
 from hopfleet.core.errors import InputError
 from hopfleet.net import Server
 from hopfleet.store.disk import Disk, mark_restored
@@ -290,3 +290,14 @@ def test_a_removed_replica_does_not_lead_in_the_new_control_store(written_by, le
         _roster=SimpleNamespace(own=SimpleNamespace(generation=ours)),
     )
     assert simulate(_Replica._is_record_ours(replica)) == leads
+
+
+@pytest.mark.parametrize("names", ["a", "abc"])
+def test_a_lone_replica_that_turns_to_etcd_in_a_growth_starts_as_one_of_three(
+    start, admitted, tmp_path, names
+):
+    assert start(a="a") == [RUNS]
+    assert start(a="abc", b="abc") == [REFUSED, WAITS]
+    store_newcomers(admitted["a"], "a", read_config(tmp_path / "b.toml").replicas)
+    assert start(a=names, b="abc", c="abc") == [RUNS] * 3
+    assert admitted["a"].names == tuple("abc")

@@ -44,6 +44,7 @@ class Greeting(msgspec.Struct, frozen=True):
     homes: dict[str, Home] = {}  # as each has said of itself
     generation: Marks = Marks()
     leaked: frozenset[str] = frozenset()  # as in `Config`
+    control: str = ""  # the same, unless an earlier release greets
 
     def is_backed_by(self, other: "Greeting") -> bool:
         """The other is of the same set, though either may be a step ahead in a growth."""
@@ -88,6 +89,7 @@ def own_greeting(config: Config, name: str, basis: Basis) -> Greeting:
         homes=read_homes(config, name),
         generation=marks.generation,
         leaked=config.leaked | marks.leaked | read_revoked(config.credentials),
+        control=config.control,
     )
 
 

@@ -104,8 +104,13 @@ class Growth:
         return next((each for each in listed if each.name == replica.name), replica)
 
     def _slip(self, wanted: tuple[Replica, ...]) -> str | None:
-        """Where an invitation and a newcomer's own file differ."""
+        """Where a newcomer's own file differs from the invitation, or from this one."""
         for other in filter(None, map(self._roster.heard.get, names_of(wanted)[-NEWCOMERS:])):
+            if other.control not in ("", self._config.control):
+                return (
+                    f"`control` is {self._config.control} on {self._name}, but {other.control} on "
+                    f"{other.name}; start the new replicas with the same, and change it afterwards"
+                )
             for ours, theirs in zip(wanted[-NEWCOMERS:], other.listed[-NEWCOMERS:], strict=False):
                 if ours.name == theirs.name and ours.address != theirs.address:
                     return (
@@ -118,8 +123,6 @@ class Growth:
         config = self._config
         if names_of(wanted[:-NEWCOMERS]) != config.names:
             return f"list the fleet's replicas, {', '.join(config.names)}, and then two new ones"
-        if config.control == "etcd" and len(config.replicas) == 1:
-            return "a lone etcd cannot take others in: restore a backup on all three"
         return None
 
     def _invite(self, wanted: tuple[Replica, ...], _: Peer) -> str:
@@ -127,6 +130,8 @@ class Growth:
             return ""
         if objection := self._objection(wanted) or (not self.accepted and self._slip(wanted)):
             raise Refused(objection)
+        if self._config.control == "etcd" and len(self._config.replicas) == 1:
+            raise Refused("a lone etcd cannot take others in: restore a backup on all three")
         new = " and ".join(names_of(self.accepted or wanted)[-NEWCOMERS:])
         if self.accepted and names_of(self.accepted) != names:
             raise Refused(f"{new} are being added already")

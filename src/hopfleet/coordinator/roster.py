@@ -218,6 +218,10 @@ async def admit(config: Config, name: str, network: Network) -> Config:
 
     The result lists those that this replica is to start with: in a growth, the file may be ahead.
     """
+    known = stored_set.accepted(config, name)
+    if config.control == "etcd" and stored_set.read_list(config, name) == (name,) and known:
+        # `control` has changed in a growth, and a lone etcd could not take the newcomers in.
+        stored_set.store_list(replace(config, replicas=known), name)
     config = stored_set.as_stored(config, name)
     if stored := stored_set.read_list(config, name):
         return await _readmit(config, name, network, stored)
