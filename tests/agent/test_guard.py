@@ -143,3 +143,19 @@ def test_a_list_from_before_an_upgrade_gets_its_signature(tmp_path):
 
     simulate(run())
     assert live(None, 1, "a", beside=tmp_path / "oslo")[0] == "ab"
+
+
+def test_it_swaps_with_a_replica_that_was_added_later(monkeypatch):
+    async def run():
+        relays, asked = ["a"], set()
+        monkeypatch.setattr(Guard, "_swap", lambda _, relay: asyncio.sleep(0, asked.add(relay)))
+        running = asyncio.create_task((guard := Guard(None)).run(relays.copy))
+        await asyncio.sleep(1)
+        relays.append("b")
+        await asyncio.sleep(10)
+        assert guard.lacks([7])
+        await asyncio.sleep(1)
+        running.cancel()
+        return asked
+
+    assert simulate(run()) == {"a", "b"}

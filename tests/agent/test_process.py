@@ -10,9 +10,11 @@ from random import Random
 from time import monotonic
 
 import pytest
+from msgspec.structs import replace
 
-from hopfleet.agent import routes
-from hopfleet.agent.process import run_agent
+from hopfleet.agent import links, routes
+from hopfleet.agent.guard import Guard
+from hopfleet.agent.process import _Agent, run_agent
 from hopfleet.agent.receipts import ReceiptFile
 from hopfleet.agent.session import Session
 from hopfleet.core import addresses
@@ -160,6 +162,30 @@ def test_an_agent_goes_round_a_failed_relay_and_loses_no_result(fault):
                 await asyncio.sleep(0.05)
         await fleet.probe(3)
         agent.cancel()
+
+    play(scenario)
+
+
+@pytest.mark.parametrize(("first", "lines"), [("a:1", 3), ("inside:1", 1)])
+def test_an_agent_learns_of_added_replicas_if_it_has_the_fleets_addresses(first, lines):
+    async def scenario(vantage):
+        fleet = Fleet(vantage)
+        given, *added = [await fleet.coordinator(host) for host in "abc"]
+        await fleet.shard("shard", round=1, epoch=1)
+        network, link = fleet.switch.network("oslo", Role.AGENT), links.tunnel(vantage.gateway)
+        agent = _Agent(vantage, link, network, [given], None, Guard(None))
+        running = asyncio.create_task(agent.routes.run())
+        await fleet.probe(1)
+        fleet.directory = replace(fleet.directory, replicas=(first, *added))
+        while not agent.routes.offered(1).replicas:
+            await asyncio.sleep(0.05)
+        await fleet.probe(2)
+        assert len(agent.routes._relays()) == lines
+        if first == given:
+            fleet.switch.isolate("a")
+            await fleet.probe(3)
+        running.cancel()
+        agent.sender.close()
 
     play(scenario)
 

@@ -81,10 +81,19 @@ class Guard:
         return is_lacking
 
     async def run(self, relays: Callable[[], Sequence[Client]]) -> None:
-        swaps = map(self._keep_swapping, relays())
         await asyncio.gather(
-            self._follow(relays), self._compare(relays), self._keep_saving(), *swaps
+            self._follow(relays), self._compare(relays), self._keep_saving(), self._swap_all(relays)
         )
+
+    async def _swap_all(self, relays: Callable[[], Sequence[Client]]) -> NoReturn:
+        """A growth adds to them."""
+        known: Sequence[Client] = ()
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                for relay in (each for each in relays() if each not in known):
+                    tasks.create_task(self._keep_swapping(relay))
+                known = relays()
+                await asyncio.sleep(REPORT_S)
 
     async def _keep_swapping(self, relay: Client) -> NoReturn:
         while True:

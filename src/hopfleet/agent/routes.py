@@ -180,6 +180,7 @@ class Routes:
                     if first != self._lines[0].client.address:
                         self._lines.insert(0, self._line(first))
                         running.insert(0, tasks.create_task(self._lines[0].run()))
+                self._add_newcomers()
                 self._add_hosts(len(running))
                 before, needed, now = needed, self._needed(), monotonic()
                 if needed != before:
@@ -208,6 +209,14 @@ class Routes:
         if (line := next((each for each in self._lines if each.reach.round), None)) is None:
             return self._lines[0].client.address
         return min((self._replicas[0].client.address, *line.reach.relays), key=self._draw)
+
+    def _add_newcomers(self) -> None:
+        """Not if it was given other addresses than the replicas use, as for a way through NAT."""
+        known = {line.client.address for line in self._replicas}
+        told = max((line.reach.replicas for line in self._lines), key=len)
+        if known == {*told[: len(known)]}:
+            self._replicas += (added := [*map(self._line, told[len(known) :])])
+            self._lines += added
 
     def _add_hosts(self, in_use: int) -> None:
         """The last resort for a distant shard on a worker is that worker's own relay."""

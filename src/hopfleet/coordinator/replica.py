@@ -193,6 +193,7 @@ class _Replica:
             revocations=self._revocations.checksum,
             forgotten=tuple(self._blocklists.forgotten),
             event=self._view.state.event,
+            replicas=tuple(each.address for each in self._growth.accepted or self._config.replicas),
         )
 
     async def _health(self) -> calls.Health:

@@ -16,6 +16,7 @@ class Directory(msgspec.Struct, frozen=True):
     revocations: int | None = None  # the checksum of those that agents should keep
     forgotten: tuple[int, ...] = ()  # editions of the blocklist that agents have handed back
     event: int = 0  # the id of the last that was saved, for agents to remember
+    replicas: tuple[str, ...] = ()  # their addresses, for agents from before a growth
 
     def address(self, round: int, shard: int) -> str | None:
         return self.shards[shard] if round == self.round and shard < len(self.shards) else None
