@@ -301,3 +301,18 @@ def test_a_lone_replica_that_turns_to_etcd_in_a_growth_starts_as_one_of_three(
     store_newcomers(admitted["a"], "a", read_config(tmp_path / "b.toml").replicas)
     assert start(a=names, b="abc", c="abc") == [RUNS] * 3
     assert admitted["a"].names == tuple("abc")
+
+
+@pytest.mark.parametrize("was_shrunk", [False, True])
+def test_a_disk_from_before_a_growth_from_one_does_not_run_alone(
+    start, founded, tmp_path, was_shrunk
+):
+    """Those that 0.4.0's restore removed have the same generation too, but no claim."""
+    name_generation(tmp_path, ["aa", "bb", "cc"], 1)
+    shutil.rmtree(tmp_path / "a")
+    assert start(a="a") == [RUNS]
+    name_generation(tmp_path, ["aa"], 1)
+    incarnations = dict.fromkeys(range(3 if was_shrunk else 1), 9)
+    asyncio.run(Disk(tmp_path / "a/a/store").remember(Marks(incarnations=incarnations)))
+    assert start(late="a", a="a", b="abc")[0] == (RUNS if was_shrunk else REFUSED)
+    assert start(cut_off="a", a="a", b="abc", c="abc")[0] == (RUNS if was_shrunk else STOPS)

@@ -130,3 +130,22 @@ async def test_one_that_cannot_catch_up_is_awaited_only_until_it_is_copied(
     monkeypatch.setattr(server, "take_published", take_published)
     await asyncio.sleep(5)
     assert not cluster.serving(2) and await outliers() == ([] if is_ours else [2])
+
+
+async def test_a_disk_from_before_a_growth_from_one_has_no_vote(cluster):
+    three, cluster.addresses = cluster.addresses, cluster.addresses[:1]
+    await (await cluster.start(0)).settle()
+    snapshot, cluster.addresses = cluster.back_up(0), three
+    cluster.running[0][0].count_with(three)
+    await (await cluster.start(1, 2)).settle()
+    await cluster.client().publish(1, 1, cluster.built("first"), epoch=1)
+    await asyncio.sleep(10)
+    cluster.crash(0)
+    cluster.restore(0, snapshot)
+    cluster.addresses = three[:1]
+    await (await cluster.start(0)).settle()
+    store = Store(cluster.switch.network("client"), three, cluster.root / "cache", knows_all=True)
+    cluster.switch.delays_s[frozenset({"client", "r0"})] = 0.0
+    assert (await store.highest()).version == 1
+    cluster.crash(2)
+    assert await stalls(store.highest())

@@ -157,11 +157,16 @@ class Config(msgspec.Struct, frozen=True, kw_only=True):
         endpoints = [each.member.client for each in replicas[: 1 if alone else None]]
         return EtcdStore(endpoints, etcd_file(self.credentials))
 
-    def store(self, name: str) -> Store:
-        """For a replica's processes, or for one with a cache of its own such as `NAME.api`."""
+    def store(self, name: str, *, knows_all: bool = True) -> Store:
+        """For a replica's processes, or for one with a cache of its own such as `NAME.api`.
+
+        A worker `knows_all` of the replicas only once they have briefed it.
+        """
         replica = name.removesuffix(API_SUFFIX)
         beside = None if replica == name else self.store_dir(replica)
-        return Store(self.network(), self.addresses, self.store_dir(name), beside)
+        return Store(
+            self.network(), self.addresses, self.store_dir(name), beside, knows_all=knows_all
+        )
 
     def store_dir(self, name: str) -> Path:
         return self.data / f"{name}.cache" if self.worker else self.data / name / STORE

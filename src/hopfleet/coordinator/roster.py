@@ -54,6 +54,10 @@ class Roster:
         self._clock = asyncio.get_running_loop().time
         self._heard: dict[str, tuple[float, Greeting]] = {}  # by the name that each gave
         self._answers: dict[str, Greeting] = {}  # by the name that was called
+        # An earlier release's restore left the replicas that it removed in the same generation.
+        self._has_had_others = False
+        with suppress(OSError):
+            self._has_had_others = len(read_marks(config.store_dir(name)).incarnations) > 1
 
     def mount(self, server: Server) -> None:
         server.handle(GREET, self._answer)
@@ -78,24 +82,30 @@ class Roster:
             self.own = own = replace(self.own, generation=generation() or self.own.generation)
             if reason := dismissal(self._config, own, self._answers.values()):
                 return reason
-            if len(own.replicas) == 1 and (claimant := self._claimant()):
-                refusal = stored_set.refusal(self._config, claimant.replicas, claimant.name)
-                return f"{refusal}. To rejoin them, also empty {self._config.data}"
+            if reason := self.claim():
+                return reason
             if own.homes != stored:
                 stored = own.homes
                 await asyncio.to_thread(stored_set.store_homes, self._config, own.name, stored)
             await asyncio.sleep(EAGER_S)
 
-    def _claimant(self) -> Greeting | None:
-        """One of a majority that counts on this one, which started alone while they were down."""
+    def claim(self) -> str | None:
+        """Why one that lists only itself must stop: others count on it, and it calls nobody.
+
+        It has started alone while most were down, or on a disk from before it was joined.
+        """
         own = self.own
         others = [each for each in self.heard.values() if own.name in each.replicas]
         others = [o for o in others if o.basis is Basis.ADMITTED and not own.is_backed_by(o)]
-        others = [o for o in others if own.generation.names.isdisjoint(o.generation.names)]
+        joined = [o for o in others if own.generation.names & o.generation.names]
+        others = [each for each in others if each not in joined]
         is_chosen = own.generation.backups  # by a restore
-        return next(
-            (o for o in others if 2 * len(others) > len(o.replicas) and not is_chosen), None
-        )
+        claimants = [o for o in others if 2 * len(others) > len(o.replicas) and not is_chosen]
+        claimants += [] if self._has_had_others else joined
+        if len(own.replicas) > 1 or not claimants:
+            return None
+        refusal = stored_set.refusal(self._config, claimants[0].replicas, claimants[0].name)
+        return f"{refusal}. To rejoin them, also empty {self._config.data}"
 
     async def _answer(self, greeting: Greeting, _: Peer) -> Greeting:
         self._hear(greeting)
@@ -246,6 +256,8 @@ async def admit(config: Config, name: str, network: Network) -> Config:
 async def _readmit(config: Config, name: str, network: Network, stored: tuple[str, ...]) -> Config:
     running = _before_growth(config) if stored == config.names[:-NEWCOMERS] else config
     stored_set.check_disk(running, name)
+    if len(stored) == 1:
+        await _listen_for_claims(running, name, network)
     own = own_greeting(running, name, Basis.DATA)
     answers = await canvass(own, network)
     if not any(_invites(each, config.names) for each in answers):
@@ -257,6 +269,16 @@ async def _readmit(config: Config, name: str, network: Network, stored: tuple[st
         raise InputError(reason)
     _claim_home(running, own, answers)
     return _informed(running, own, *answers)
+
+
+async def _listen_for_claims(config: Config, name: str, network: Network) -> None:
+    roster = Roster(config, name, network, Basis.DATA)
+    with closing(Server(network, f"{name} waits to hear whether it has been joined")) as server:
+        roster.mount(server)
+        await server.listen(config.replica(name).address)
+        await asyncio.sleep(HEARING_S)
+    if reason := roster.claim():
+        raise InputError(reason)
 
 
 def _informed(config: Config, *heard: Greeting) -> Config:

@@ -73,7 +73,7 @@ class _Worker:
             await server.listen(self._me.address)
             watches = self._children.watch(), self._speedometer.run(), self._keep_checking()
             chores = self._relay.run(), self._keep_sweeping(), self._keep_telling(tell)
-            barring = bar_revoked(server, self._config.store(self._me.name))
+            barring = bar_revoked(server, self._config.store(self._me.name, knows_all=False))
             await together([self._call_all(), *watches, *chores, barring])
 
     async def _call_all(self) -> NoReturn:
@@ -188,7 +188,7 @@ class _Worker:
         return None
 
     async def _keep_sweeping(self) -> NoReturn:
-        with closing(self._config.store(self._me.name)) as cache:
+        with closing(self._config.store(self._me.name, knows_all=False)) as cache:
             while True:
                 await asyncio.sleep(SWEEP_S)
                 with suppress(OSError):

@@ -84,8 +84,9 @@ class Store:
         beside: Path | None = None,
         *,
         is_durable: bool = True,
+        knows_all: bool = False,
     ) -> None:
-        self._replicas = Replicas(network, addresses)
+        self._replicas = Replicas(network, addresses, knows_all)
         self._logs = Logs(self._replicas, directory)
         self._shelf = Shelf(directory, is_durable=is_durable)
         self._beside = Shelf(beside) if beside else None

@@ -62,9 +62,13 @@ def has_never_voted(replica: int, replicas: int, heard: Collection[Holdings]) ->
 
 
 class Replicas:
-    """`addresses` only say where to begin. Any one replica's will do, since votes name the rest."""
+    """`addresses` only say where to begin. Any one replica's will do, since votes name the rest.
 
-    def __init__(self, network: Network, addresses: Sequence[str]) -> None:
+    If the caller `knows_all`, one that names no others is from before a growth, and has no vote.
+    """
+
+    def __init__(self, network: Network, addresses: Sequence[str], knows_all: bool = False) -> None:
+        self._has_others = knows_all and len(addresses) > 1
         self.names = frozenset[int]()  # of the first generation that answered
         self._network, self._given = network, addresses
         self._clients: dict[str, Client] = {}
@@ -140,6 +144,8 @@ class Replicas:
             try:
                 if not self._is_from(replica, client, vote := await call(client)):
                     raise Unavailable(f"{client.address} is another replica")
+                if self._has_others and len(vote.replicas) == 1:
+                    raise Unavailable(f"{client.address} takes itself for the only replica")
             except PASSING as error:
                 if isinstance(error, Refused) and obstacles.get(replica) != str(error):
                     log.warning("%s refuses: %s", client.address, error)
