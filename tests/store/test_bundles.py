@@ -9,7 +9,9 @@ import numpy as np
 import pytest
 
 from hopfleet.core.job import Budget, Job, Prefix, Router, Settings, Targets, Vantage
+from hopfleet.net import Role
 from hopfleet.store import Fenced, Highest, Lost, NotKept, Store, files, protocol, shelf, transfer
+from hopfleet.store.backups import copy_store, survey
 from hopfleet.store.marks import Bundle
 from tests.support.store import flip_bit, map_text, stalls
 
@@ -273,3 +275,19 @@ async def test_a_map_is_mended_from_copies_with_different_damage(cluster, reader
         flip_bit(stored_maps(cluster, replica)[0] / name, 0)
     flip_bit(stored_maps(cluster, 2)[0] / "content/manifest", 0)
     assert await map_text(cluster.client(beside=reader), 1) == "a"
+
+
+@pytest.mark.parametrize("finder", ["a backup", "the scrub"])
+async def test_the_replicas_and_a_backup_get_a_mended_map_too(cluster, finder):
+    await cluster.start()
+    await cluster.client().publish(1, 1, cluster.built("a"), epoch=1)
+    await asyncio.sleep(10)
+    for replica, name in enumerate(["manifest", "hops/part", "manifest"]):
+        flip_bit(stored_maps(cluster, replica)[0] / "content" / name, 0)
+    if finder == "a backup":
+        network = cluster.switch.network("desk", Role.OPERATOR)
+        assert (await copy_store(network, cluster.addresses, cluster.root / "backup")).maps == [1]
+    else:
+        await asyncio.gather(*(each._disk.scrub() for each, *_ in cluster.running.values()))
+    await asyncio.sleep(60)
+    assert [survey(cluster.directory(replica)).maps for replica in range(3)] == [[1]] * 3

@@ -24,7 +24,7 @@ from hopfleet.store.logs import History
 from hopfleet.store.marks import EVENTS, JOB, MAP, Bundle, Marks, Segment
 from hopfleet.store.protocol import Holdings
 from hopfleet.store.quorum import Replicas, merged
-from hopfleet.store.server import copy_from_all
+from hopfleet.store.server import copy_from_all, mend_maps
 from hopfleet.store.shelf import Shelf
 
 CONTENTS = "contents.json"
@@ -53,6 +53,7 @@ async def copy_store(network: Network, addresses: Sequence[str], directory: Path
                 holdings = await asyncio.wait_for(_one_cut(replicas), MAJORITY_S)
                 await disk.remember(merged(holdings.values()))
                 await copy_from_all(holdings, disk)
+                await mend_maps(replicas.clients, disk)
             except TimeoutError:
                 raise HopfleetError("no majority of the replicas answers") from None
             except PASSING as error:

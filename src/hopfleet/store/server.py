@@ -29,6 +29,7 @@ from hopfleet.store.protocol import (
     Progress,
     Receipt,
     Record,
+    Remnant,
     Vote,
 )
 from hopfleet.store.quorum import RETRY_S, Replicas, covers_all_saved, has_never_voted
@@ -112,7 +113,7 @@ class StoreServer:
         """Catch up, then repair, prune and scrub until cancelled."""
         sweep, scrub = self._every(SWEEP_S, Disk.sweep), self._every(SCRUB_S, Disk.scrub)
         with closing(self._replicas):
-            await transfer.together([self._stay_current(), sweep, scrub])
+            await transfer.together([self._stay_current(), sweep, scrub, self._keep_mending()])
 
     async def fill_gaps(self) -> bool:
         """Take what the others have, for a stop after which the directory may be backed up.
@@ -327,6 +328,15 @@ class StoreServer:
         peer = peers[turn % len(peers)]
         await take_published(peer, await self._compare(disk, peer), disk)
 
+    async def _keep_mending(self) -> NoReturn:
+        """Ever more rarely while that fails, since each try reads all the damaged copies."""
+        wait_s = SWEEP_S
+        while True:
+            await asyncio.sleep(wait_s)
+            if self._disk and self.serving:
+                is_whole = await mend_maps(self._replicas.clients, self._disk)
+                wait_s = SWEEP_S if is_whole else min(2 * wait_s, SCRUB_S)
+
     async def _every(self, period_s: float, chore: Callable[[Disk], Awaitable[None]]) -> NoReturn:
         while True:
             await asyncio.sleep(period_s)
@@ -344,6 +354,21 @@ async def take_published(peer: Client, holdings: Holdings, disk: Disk) -> None:
         each for each in holdings.bundles if each.kind != MAP or each.number in disk.marks.maps
     }
     await _copy_missing(peer, holdings, disk)
+
+
+async def mend_maps(peers: Sequence[Client], disk: Disk) -> bool:
+    """Put the maps that it lacks together from damaged copies. Say whether it now has all."""
+    published = {Bundle(MAP, *each) for each in disk.marks.maps.items()}
+    for bundle in sorted(published - disk.shelf.bundles()):
+        remnants: list[tuple[Client, Remnant]] = []
+        for peer in peers:
+            with suppress(*PASSING):
+                found = await peer.call(protocol.REMNANTS, bundle, protocol.INSTALL_S)
+                remnants += [(peer, each) for each in found]
+        with suppress(*PASSING):
+            if await transfer.mend(remnants, bundle, disk.shelf):
+                log.warning("map %d was put together from its damaged copies", bundle.number)
+    return published <= disk.shelf.bundles()
 
 
 async def copy_from_all(heard: Mapping[Client, Holdings], disk: Disk) -> None:
