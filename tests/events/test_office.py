@@ -12,7 +12,7 @@ from hopfleet.coordinator.calls import Observed, Office
 from hopfleet.coordinator.detours import Junction, Route
 from hopfleet.coordinator.events import mount_events
 from hopfleet.coordinator.state import State, as_record
-from hopfleet.coordinator.status import _unwatched
+from hopfleet.coordinator.status import _unmapped, _unwatched
 from hopfleet.core.events import Kind
 from hopfleet.net import Role, Server, Unavailable
 from tests.coordinator.test_recovery import manifest, probing, rounds
@@ -92,3 +92,12 @@ def test_the_status_says_when_nothing_monitors():
 
     assert "nothing has monitored the network for 200 s" in problem(200)
     assert not problem(5) and not problem(200, paused=True)
+
+
+def test_the_status_names_an_agent_that_is_back_but_in_no_map():
+    def problem(alive, silent_s=0.5):
+        state = State().published(manifest(1, absent=["v2"]))
+        return _unmapped(state, [calls.ShardReport(None, [], 0.5, silent_s)], alive)
+
+    assert problem({"v1", "v2"}).endswith("missed the last round: v2")
+    assert not problem({"v1"}) and not problem({"v2"}, silent_s=0.0)

@@ -1,6 +1,7 @@
 """What the monitor sends while nothing changes."""
 
 import dataclasses
+from itertools import product
 
 import numpy as np
 import pytest
@@ -9,11 +10,13 @@ from msgspec.structs import replace
 from hopfleet.core.job import Budget, Job, Settings, Targets
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Source
-from hopfleet.lab.simulator import simulate
+from hopfleet.lab.simulator import Incident, Mishap, simulate
 from hopfleet.lab.simulator.watch import Watch
 from hopfleet.maps.arrays import octets
 from hopfleet.maps.reader import Map
 from hopfleet.monitor.monitor import Chart, Monitor
+from tests.monitor.scenes import FOR_GOOD_S, Scene
+from tests.support.known import known_issue
 from tests.support.released import unpack
 
 
@@ -94,3 +97,25 @@ def test_the_links_of_an_earlier_releases_map_are_watched(tmp_path, release):
     targets = Targets(keys[:, :16], keys[:, 16], octets(table.address), bits, table.asn)
     wires = Chart(Job(targets, last.vantages, settings=last.settings), last.directory).wires
     assert (wires.first["hop"] > 0).mean() > 0.9
+
+
+def test_a_new_monitor_reads_no_pair_as_mapped_before_it_has_asked_every_hop(tmp_path):
+    drawing = Drawing().sites("core A B C D e# last#", 2, 2).reroute("A B C", "A X C", FOR_GOOD_S)
+    scene = Scene(drawing, tmp_path, watched=tuple(product(range(3), range(4))))
+    (watch := scene.watch()).change(scene.fail("A B"))
+    watch.run(70)
+    assert len({each.pair for each in watch.readings}) == 12
+    assert not any(each.as_mapped for each in watch.readings)
+
+
+@known_issue("An agent that has missed a round")
+def test_a_vantage_that_has_missed_a_round_is_watched_once_it_is_back(tmp_path):
+    drawing = Drawing().sites("core e# last#", 2, 2).reroute("up2 core", "up2 X core", FOR_GOOD_S)
+    watch = (scene := Scene(drawing, tmp_path / "first", watched=((2, 0),))).watch()
+    watch.begin_round(tmp_path / "second")
+    watch.stage._strike(Incident(0, Mishap.CRASH, "agent", 2, FOR_GOOD_S))
+    while watch.has_round:
+        watch.run(1)
+    watch.run(130)
+    watch.change(scene.fail("up2 core"))
+    assert watch.run(120)

@@ -130,7 +130,8 @@ async def gather_status(view: View) -> FleetStatus:
         problem=_problem(state, replicas, healths)
         or flapping(shards)
         or _unfit(crew)
-        or _unwatched(state, reports),
+        or _unwatched(state, reports)
+        or _unmapped(state, reports, alive),
         share=reports[0].share if reports else config.job.share,
         agents=[
             AgentStatus(name, name in alive, name in deaf, name in blind, releases.get(name))
@@ -179,6 +180,21 @@ def _unwatched(state: State, reports: Sequence[calls.ShardReport]) -> str | None
     return f"nothing has monitored the network for {silent_s:.0f} s, so a failure raises no event"
 
 
+def _unmapped(state: State, reports: Sequence[calls.ShardReport], alive: set[str]) -> str | None:
+    """The monitor has no sentinels for a vantage that its map lacks."""
+    last = state.manifest
+    if not (last and last.is_baseline and any(each.unwatched_s for each in reports)):
+        return None
+    absent = {name for name, why in last.missing.vantages.items() if why == "no_probes"}
+    if not (names := sorted(absent & alive)):
+        return None
+    return f"nothing monitors the paths of agents that missed the last round: {_some(names)}"
+
+
+def _some(names: Sequence[str]) -> str:
+    return names[0] + f" and {len(names) - 1:,} more" * (len(names) > 1)
+
+
 def _unfit(crew: Sequence[calls.WorkerReport]) -> str | None:
     troubled = (each for each in crew if each.trouble and not each.is_down)
     return "; ".join(f"on {each.name}: {each.trouble}" for each in troubled) or None
@@ -187,8 +203,7 @@ def _unfit(crew: Sequence[calls.WorkerReport]) -> str | None:
 def flapping(shards: Sequence[ShardStatus]) -> str | None:
     if not (names := sorted({name for shard in shards for name in shard.flapping})):
         return None
-    more = f" and {len(names) - 1:,} more" * (len(names) > 1)
-    return f"agents keep restarting or losing touch within seconds: {names[0]}{more}"
+    return f"agents keep restarting or losing touch within seconds: {_some(names)}"
 
 
 def is_cramped(health: calls.Health) -> bool:

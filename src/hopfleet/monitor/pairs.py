@@ -11,7 +11,7 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.events import Event, Reading
 from hopfleet.core.tasks import Turnstile
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, find
+from hopfleet.maps.arrays import NONE, Array, find
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import FLOW_HOP, LOOP_HOPS, End, FlowHop
 from hopfleet.monitor.courses import Course, written
@@ -99,6 +99,7 @@ class Pairs:
         self.readings: dict[Pair, Reading] = {}  # that have not been taken
         self._turnstile = Turnstile(tasks := gate.prober.tasks, MOST_TRACES)
         self._straying: set[Pair] = set()  # these are traced, while their sentinels rest
+        self._unread = set(pairs)  # these are read as soon as all their sentinels have answered
         self._latencies = {
             subject_of(*pair.names): Latency(gate.prober, asker, emit, pair.mapped, pair.timing)
             for pair in pairs
@@ -117,8 +118,6 @@ class Pairs:
         it.period_s[:] = PERIOD_S
         it.begin(np.arange(len(self._pairs)))
         self._began_at = gate.prober.now
-        for pair, row in self._last_row.items():  # a first reading waits for the first sentinel
-            it.due[self._first_row(pair)] = (self._began_at + it.due[row]) / 2
         tasks.spawn(tasks.each(self._latencies.values(), Latency.time, FIRST_TIMED))
 
     def resume(self, story: Sequence[Event]) -> None:
@@ -127,13 +126,17 @@ class Pairs:
 
     def tick(self) -> None:
         for row in self.sentinels.tick().tolist():
-            if self._last_row[pair := self._pairs[row]] == row and self._was_lost(pair):
+            last = self._last_row[pair := self._pairs[row]]
+            if row != last and pair not in self._unread:
+                continue
+            if self._was_lost(pair):
                 self._alarm(row)
-            elif self._last_row[pair] == row and self._is_as_mapped(pair):
-                self._read(pair, pair.mapped, self.sentinels.rtt_ms.item(row), as_mapped=True)
+            elif self._is_as_mapped(pair):
+                self._read(pair, pair.mapped, self.sentinels.rtt_ms.item(last), as_mapped=True)
 
-    def _first_row(self, pair: Pair) -> int:
-        return self._last_row[pair] + 1 - len(pair.asked)
+    def _rows(self, pair: Pair) -> Array:
+        """The last first."""
+        return self._last_row[pair] - np.arange(len(pair.asked))
 
     def _was_lost(self, pair: Pair) -> bool:
         """In the round. Then a silence may be its return, which only a trace can tell."""
@@ -141,9 +144,9 @@ class Pairs:
 
     def _is_as_mapped(self, pair: Pair) -> bool:
         """Sentinels past a last hop that very many pairs share may take too long to wait for."""
-        is_seen = self.sentinels.normal_at.item(self._first_row(pair)) > 0
+        is_seen = self.sentinels.normal_at[self._rows(pair)] > 0
         is_overdue = self._prober.now > self._began_at + 2 * PERIOD_S
-        return pair not in self._straying and (is_seen or is_overdue)
+        return pair not in self._straying and bool(is_seen[0] if is_overdue else is_seen.all())
 
     def _read(self, pair: Pair, course: Course, rtt_ms: float | None, as_mapped: bool) -> None:
         is_cut = pair.is_cut and course.top <= pair.mapped.top and not course.arrives
@@ -151,6 +154,7 @@ class Pairs:
         is_longer = course.top > pair.mapped.top and self._was_lost(pair)
         hops = pair.mapped.hops if as_mapped and not is_longer else course.hops
         now = self._prober.now
+        self._unread.discard(pair)
         self.readings[pair] = Reading(*pair.names, now, reached, as_mapped, written(hops), rtt_ms)
         if reached and hops and rtt_ms:
             self._latencies[subject_of(*pair.names)].take(hops, course.arrives, rtt_ms)
@@ -162,7 +166,7 @@ class Pairs:
 
     async def _follow(self, pair: Pair) -> None:
         """Trace it once a period, until it is as the map has it."""
-        rows = self._last_row[pair] - np.arange(len(pair.asked))
+        rows = self._rows(pair)
         self.sentinels.due[rows] = math.inf
         while await self._strays(pair):
             await self._prober.sleep(PERIOD_S)
