@@ -272,7 +272,23 @@ def test_or_though_every_check_finds_a_change(tmp_path, monkeypatch):
 
     monkeypatch.setattr(Rerouting, "check", check)
     result = play(Drawing(4).sites("core edge", 1, 3, [Fate.ANSWERS]), tmp_path)
-    assert (restarts(result), result.score.paths.accuracy.share) == (constants.MOST_RETRACES, 1)
+    assert restarts(result) == constants.MOST_RETRACES
+    assert {result.path(v, p) for v in (1, 2, 3) for p in range(3)} == {
+        f"gw{v} up{v} core edge" for v in (1, 2, 3)
+    }
+    assert all("?" in result.path(0, p) for p in range(3))
+    assert result.run.manifest.missing.vantages.keys() == {"v000"}
+
+
+def test_a_class_that_moves_after_its_last_trace_has_no_paths(tmp_path, monkeypatch):
+    def check(rerouting, gains):
+        rerouting._repairer.trace_again(tree for tree in gains if tree < 3)
+
+    monkeypatch.setattr(Rerouting, "check", check)
+    result = play(Drawing(4).sites("core edge#", 2, 3, [Fate.ANSWERS]), tmp_path)
+    assert (restarts(result), result.run.manifest.partial) == (constants.MOST_RETRACES, True)
+    assert result.score.targets.last_hops.share == 1
+    assert ["?" in result.path(0, p) for p in range(6)] == [True] * 3 + [False] * 3
 
 
 def test_progress_stays_below_the_whole_while_a_part_is_traced_again(tmp_path, searching_s):

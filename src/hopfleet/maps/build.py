@@ -37,14 +37,14 @@ from hopfleet.maps.building.selection import Selection
 from hopfleet.maps.building.shortfalls import withdraw_short_ends
 from hopfleet.maps.building.spill import Spill
 from hopfleet.maps.building.targets import withdraw_proxied_arrivals, withdraw_replies_past_targets
-from hopfleet.maps.building.verifier import lossy_starts, verified_links, verify_ends
+from hopfleet.maps.building.verifier import lossy_starts, verified_links, verify_ends, verify_trees
 from hopfleet.maps.building.watching import with_traces
 from hopfleet.maps.checksums import write_checksums
 from hopfleet.maps.course import course_of
 from hopfleet.maps.inventory import with_listed_locals
 from hopfleet.maps.labels import Labels, ending_word, is_traced, tracing_vantage, words
 from hopfleet.maps.limits import write_limits
-from hopfleet.maps.manifest import FORMAT, Manifest, new_id, write_manifest
+from hopfleet.maps.manifest import FORMAT, Manifest, Missing, new_id, write_manifest
 from hopfleet.maps.origins import Announcements
 from hopfleet.maps.spelling import prefix_column
 from hopfleet.maps.times import find_times
@@ -112,6 +112,7 @@ def build(
             withdraw_lifted_blocks(bare.prefixes, job)
         is_timed = bool(np.isfinite(seconds).any())  # or an earlier release's, with other proofs
         verify_ends(bare, found, is_timed=is_timed, cancelled=cancelled)
+        is_restless = is_timed and verify_trees(bare.prefixes, found)
         bare = replace(bare, bases=graded(bare))
         proofs = tally.proofs if is_timed else np.append(tally.proofs, noted)
         links = verified_links(bare.links, proofs)
@@ -156,6 +157,9 @@ def build(
         missing = find_missing(
             index, job.vantages, tally.probes, tally.answers, cut_off, found["forgone"], cancelled
         )
+        if is_restless:
+            lost = {each.name: "lost_paths" for each in job.vantages} | missing.vantages
+            missing = Missing(targets=missing.targets, vantages=lost)
         quality = estimate(
             replace(index, links=links), len(job.vantages), found, tally, missing, book, pool
         )

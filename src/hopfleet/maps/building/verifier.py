@@ -71,6 +71,14 @@ def verify_ends(index: ix.Index, found: Findings, *, is_timed: bool, cancelled: 
         prefixes.tree[stale], prefixes.ending[unproved] = NONE, ix.NO_ENDING
 
 
+def verify_trees(prefixes: ix.Prefixes, found: Findings) -> bool:
+    """Withdraw those that were due to be traced again, as their paths may mix two states. Whether
+    any traced prefix has lost its paths."""
+    stale = _outdated(prefixes, found) & is_traced(prefixes.ending) & (prefixes.tree != NONE)
+    prefixes.tree[stale] = NONE
+    return bool(stale.any())
+
+
 def _heard(index: ix.Index, is_exact: bool) -> Array:
     """By prefix, whether its last hop has answered: to be exact, the named vantage at the named
     distance. A refusal comes back for every further hop limit too."""

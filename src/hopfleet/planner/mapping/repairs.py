@@ -54,8 +54,9 @@ class Repairs:
         self._is_done[block] = True
 
     def trace_again(self, prefixes: Iterable[int], until: int | None = None) -> None:
-        """Their results up to this id are outdated, or all so far."""
-        for prefix in sorted(self._retraceable(prefixes)):
+        """Their results up to this id are outdated, or all so far, as after a move. One that has
+        been traced too often by then stays outdated, and the map gives it no paths."""
+        for prefix in sorted({*prefixes} if until is None else self._retraceable(prefixes)):
             alarms = self._ledger.times_retraced[prefix] - self._moves[prefix]
             if until is not None and alarms >= constants.MOST_ALARMS:
                 continue
@@ -65,8 +66,10 @@ class Repairs:
                 self._moved.add(prefix)
 
     def walk_again(self, tree: int, vantages: set[int]) -> None:
-        """A tail has no vantages of its own, and a class is patched only so often."""
-        if self._ledger.base(tree) != tree or self._walked[tree] >= constants.MOST_RETRACES:
+        """A tail has no vantages of its own, and a class is patched only so often. Once it can be
+        traced no more either, these vantages lose their paths."""
+        is_worn = self._walked[tree] >= constants.MOST_RETRACES and self._retraceable([tree])
+        if self._ledger.base(tree) != tree or is_worn:
             self.trace_again([tree])
         elif vantages := vantages - self._main.census.vantages.bad:
             self._rerouted[tree] |= vantages
@@ -138,7 +141,11 @@ class Repairs:
             tracer, self._main.census, _NOTHING, len(prefixes), self._main.outdate, replaces=True
         )
         self._is_done[np.concatenate(blocks)], self.running[mapper] = False, len(prefixes)
-        self._main.absentees.hand_over(classes, mapper.absentees, without=(whole := set(prefixes)))
+        patched = {k: v for k, v in classes.items() if self._walked[k] < constants.MOST_RETRACES}
+        self._main.absentees.hand_over(patched, mapper.absentees, without=(whole := set(prefixes)))
+        for name in classes.keys() - patched.keys():
+            for vantage in sorted(classes[name]):
+                note("forgone", name, vantage, False)
         for prefix in prefixes:
             note("outdated", prefix, since)
         self.answers.withdraw(np.array(prefixes, int), range(len(self._job.vantages)))
