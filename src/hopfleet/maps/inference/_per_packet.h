@@ -158,3 +158,51 @@ static List rebuild(const Pair *p, Cells *spine) {
     }
     return found;
 }
+
+/* The columns at which these sightings have an address's node. */
+static Columns columns_of(const Index *ix, List sightings, Id address) {
+    Columns found = 0;
+    EACH(met, sightings)
+        if (node_of(ix, LOW(met)) == node_of(ix, address)) found |= just(HIGH(met));
+    return found;
+}
+
+/* The columns at which a flow met silence between two of these sightings. */
+static Columns met_gaps(const Index *ix, List sightings) {
+    Columns found = 0;
+    EACH(near, sightings) {
+        Id row = seek(&ix->links_near, LOW(near));
+        while (row > 0 && at(&ix->links_near, row - 1) == LOW(near)) row--;
+        for (; row != NONE && row < ix->links_near.length; row++) {
+            if (at(&ix->links_near, row) != LOW(near)) break;
+            Id column = HIGH(near) + 1 + at(&ix->links_gap, row);
+            if (holds(sightings, KEY(column, at(&ix->links_far, row))))
+                found |= span(HIGH(near) + 1, column);
+        }
+    }
+    return found;
+}
+
+/* The columns at which a path's cells hide a silent router behind the `listed` sightings: on each
+   way it is silent where another way answers. No router is at its furthest right before the next
+   one's furthest sighting, and that follows a silence at each nearer hop. */
+static Columns covered(const Pair *p, const Cells *spine, const Cells *cells, List listed) {
+    const Index *ix = p->ix;
+    List sightings = scatter_toward(ix, spine, p->tree);
+    extend(&sightings, scatter_toward(ix, spine, p->base));
+    KEEP(met, sightings, columns_of(ix, listed, LOW(met)));
+    sort(&sightings);
+    Columns silent = 0, found = 0;
+    SILENCES(column, cells) silent |= just(column);
+    Id last = WIDTH;
+    EACH(met, sightings) {
+        Columns others = columns_of(ix, sightings, LOW(met)) & ~just(HIGH(met));
+        if (others & from_on(HIGH(met))) continue;
+        if (others && HIGH(met) > last + 1 && !(others >> 1 & ~met_gaps(ix, sightings))) {
+            Columns before = columns_of(ix, listed, LOW(met)) >> 1;
+            if (!(before & silent)) found |= before;
+        }
+        last = HIGH(met);
+    }
+    return found;
+}
