@@ -23,12 +23,22 @@ Eleven failed links, on four networks of 400 prefixes and on `small` 9601 and 96
 
 Without its count of flows, the second rule doubted 530 more on 9601, and caught none more on the ten links that it was tried on.
 
+All 11 were at one link of 9605. In the two that were read it lay one router into a branch that the pair's map lacks. So the second rule now also takes a fork one router before the absent link.
+Six failed links, on three networks of 400 prefixes (9711 to 9713, with 3% per-packet balancers and 8% silent routers), all with the rule for [per-packet links](diff-missed-per-packet-links.md):
+
+| routers back to the fork | changed pairs called the same, of 4,701 | unchanged pairs marked or in doubt, of 24,099 |
+|---|--:|--:|
+| 0 | 10 | 1,468 |
+| 1 | 0 | 1,468 |
+| 2 | 0 | at least 1,944 |
+| any | 0 | at least 5,911 |
+
 ## What is left
-All 11 are at one link of 9605, which was not tuned on. In the two that were read it lay one router into a branch that the pair's map lacks, and so left no router of its ways.
+A link that lies further into such a branch. Most forks of a core are two routers before some absent link, and few pairs have six flows at them.
 
 ## Test
-`test_a_pair_that_lost_a_branch_which_only_its_neighbour_showed_is_not_the_same` and `test_a_pair_on_a_bundle_that_lost_a_link_is_not_the_same` in `tests/maps/test_changed_pairs.py`.
-`test_a_pair_that_lost_a_link_inside_an_unknown_branch_is_not_the_same` is expected to fail.
+`test_a_pair_that_lost_a_branch_which_only_its_neighbour_showed_is_not_the_same`, `test_a_pair_on_a_bundle_that_lost_a_link_is_not_the_same` and `test_a_pair_that_lost_a_link_inside_an_unknown_branch_is_not_the_same` in `tests/maps/test_changed_pairs.py`.
+`test_nor_is_one_that_lost_a_link_two_routers_into_such_a_branch` is expected to fail.
 
 ## Cost
 `diff` and `history` read a map's steps once more, if a link is absent.

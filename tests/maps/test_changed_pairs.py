@@ -309,10 +309,40 @@ def test_a_pair_on_a_bundle_that_lost_a_link_is_not_the_same(tmp_path):
     assert changes(built(tmp_path, old, new), (0, 0), (0, 1)) == [["branch"], ["unconfirmed"]]
 
 
-@known_issue("A lost branch that the old map never knew")
 def test_a_pair_that_lost_a_link_inside_an_unknown_branch_is_not_the_same(tmp_path):
     old, new = (traced([1, 2, 3, 8, 9], [1, 2, 3, 8, 19]) for _ in range(2))
     for sketch, inner in (old, 5), (new, 6):  # both prefixes have this branch
         sketch.probe(0, 0, [1, 2, 4, inner, 7, 9], flow=1)
         sketch.link([2, 4, inner, 7, 9])
+    assert all(changes(built(tmp_path, old, new), (0, 0), (0, 1)))
+
+
+def test_the_links_into_a_diamonds_end_may_have_failed_as_well_as_the_one_behind_it(tmp_path):
+    old, new = traced([10, 20, 30, 50, 60]), traced([10, 20, 30])
+    for sketch, way in (old, [10, 20, 40, 51, 60]), (new, [10, 20, 40]):
+        sketch.probe(0, 0, way, flow=1)
+        sketch.link(way)
+        sketch.add("aliases", 51, 1, 50)
+    new.probe(0, 0, [10, 20, 30, None, None])
+    (cause,) = diff(*built(tmp_path, old, new)).causes
+    assert (ends(cause.links), ends(cause.alternatives)) == ([(50, 60)], [(30, 50), (40, 51)])
+
+
+@pytest.mark.parametrize(("replies", "expected"), [(8, ["unconfirmed"]), (1, [])])
+def test_a_pair_behind_a_per_packet_balancer_that_lost_a_link_is_not_the_same(
+    tmp_path, replies, expected
+):
+    old, new = (traced([1, 2, 3, 8, 9], [1, 7, 19]) for _ in range(2))
+    for _ in range(replies):
+        old.hop(0, 0, 3, 4, flow=1)
+    old.link([2, 4, 8], per_packet=True)
+    assert changes(built(tmp_path, old, new), (0, 0), (0, 1)) == [expected, []]
+
+
+@known_issue("A lost branch that the old map never knew")
+def test_nor_is_one_that_lost_a_link_two_routers_into_such_a_branch(tmp_path):
+    old, new = (traced([1, 2, 3, 8, 9], [1, 2, 3, 8, 19]) for _ in range(2))
+    for sketch, inner in (old, 5), (new, 6):  # both prefixes have this branch
+        sketch.probe(0, 0, [1, 2, 4, 40, inner, 7, 9], flow=1)
+        sketch.link([2, 4, 40, inner, 7, 9])
     assert all(changes(built(tmp_path, old, new), (0, 0), (0, 1)))

@@ -54,7 +54,7 @@ class Suspect:
 
 class Finding(NamedTuple):
     culprit: Suspect
-    alternatives: list[Suspect]  # that account for just the same
+    alternatives: list[int]  # the rows of the other suspects that account for just the same
 
 
 def find_causes(comparison: Comparison) -> list[Finding]:
@@ -94,8 +94,10 @@ class _Cover:
             culprit, *others = sorted(
                 (s for s in tied if self._account(s) == most), key=_unlikeliness
             )
+            others += [s for s in tied if s.is_router and self._open(s) == most]
             self._close(culprit, both_sides=culprit.side is was.side or was.side not in sides)
-            yield Finding(culprit, [s for s in others if not (s.is_router or weights[s])])
+            rows = [row for s in others if not weights[s] for row in s.rows.tolist()]
+            yield Finding(culprit, [row for row in dict.fromkeys(rows) if row not in culprit.rows])
 
     def _rivals(self, top: Suspect) -> list[Suspect]:
         """Those on most of its pairs. One link that came is likelier than many that went."""
@@ -129,9 +131,12 @@ class _Cover:
         return len(distinct(suspect.ways.pair[steps]))
 
     def _account(self, suspect: Suspect) -> float:
-        """The open steps that it strands. A router must clearly outdo each of its wires."""
-        steps = int(self._is_open[suspect.side][suspect.stranded].sum())
-        return steps * (BRANCHES_KNOWN if suspect.is_router else 1)
+        """A router must clearly outdo each of its wires."""
+        return self._open(suspect) * (BRANCHES_KNOWN if suspect.is_router else 1)
+
+    def _open(self, suspect: Suspect) -> int:
+        """The open steps that it strands."""
+        return int(self._is_open[suspect.side][suspect.stranded].sum())
 
 
 def _witnesses(comparison: Comparison) -> tuple[Array, Array]:

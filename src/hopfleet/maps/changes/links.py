@@ -3,7 +3,7 @@
 import numpy as np
 
 from hopfleet.maps import index as ix
-from hopfleet.maps.arcs import arcs_between, far_of, near_of, rows_at
+from hopfleet.maps.arcs import arcs_between, far_of, near_of, rows_at, rows_under
 from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, hashed, search, spans
 from hopfleet.maps.changes.alignment import Alignment, Side
 from hopfleet.maps.changes.moves import have_moved
@@ -49,17 +49,18 @@ class Missing:
         self._bundles = distinct(
             link_key(side.node[near], side.node[far], links.gap[rows])[is_absent]
         )
-        self._balanced = _balanced_with(side, self.absent)
+        self._balanced, self._sprayers = _balanced_with(side, self.absent), _sprayed_from(side)
 
     def may_have_served(self, ways: Ways) -> Array:
         """By pair: whether an absent link may have been a branch of it, as no map has them all."""
         is_parallel = find(self._bundles, link_key(ways.near, ways.node, ways.gap)) != NONE
         is_beside = self._takes_other_side(ways) | self._passes_unsearched_fork(ways)
-        return np.asarray(ways.pairs_with(is_parallel) | is_beside)
+        is_sprayed = np.isin(ways.node, self._sprayers)
+        return np.asarray(ways.pairs_with(is_parallel | is_sprayed) | is_beside)
 
     def _passes_unsearched_fork(self, ways: Ways) -> Array:
-        """Where others were balanced over its link and an absent one, and its trees had too few
-        flows to show that it was not."""
+        """Where others were balanced over its link and a way to an absent one, and its trees had
+        too few flows to show that it was not."""
         steps = np.flatnonzero(find(self._balanced, ix.pair_key(ways.near, ways.node)) != NONE)
         table, taken = self._side.index.prefixes, self._side.index.steps
         trees, flows = table.tree[ways.prefixes[ways.pair[steps]]], np.zeros(len(steps))
@@ -99,14 +100,27 @@ def _other_sides(side: Side, rows: Array) -> Array:
 
 
 def _balanced_with(side: Side, rows: Array) -> Array:
-    """The sorted keys (node, next node) that flows toward one tree took beside these links."""
+    """The sorted keys (node, next node) that flows toward one tree took beside these links, or
+    beside those just before them. A fork further back lies on too many other ways."""
     index, steps, links = side.index, side.index.steps, side.index.links.take(rows)
     if not (len(rows) and len(steps.key)):
         return np.zeros(0, np.int64)
     arcs = np.setdiff1d(arcs_between(index, links.near, links.far, links.gap), NONE)
-    _, beside = rows_at(steps.key, distinct(steps.key[np.isin(steps.arc, arcs)]))
-    others = index.arcs.key[np.setdiff1d(steps.arc[beside], np.append(arcs, NONE))]
+    starts = distinct(steps.key[np.isin(steps.arc, arcs)])  # keys (tree, node)
+    _, own = rows_under(steps.key, distinct(ix.high(starts)))
+    own = own[(steps.arc[own] != NONE) & ~np.isin(steps.arc[own], arcs)]
+    tails, keys = steps.key[own], index.arcs.key[steps.arc[own]]
+    leads_in = find(starts, ix.pair_key(ix.high(tails), far_of(keys))) != NONE
+    others = keys[np.isin(tails, starts) | (np.isin(tails, tails[leads_in]) & ~leads_in)]
     return distinct(ix.pair_key(near_of(others), far_of(others)))
+
+
+def _sprayed_from(side: Side) -> Array:
+    """The nodes before an interface that answered often in this round and never in the other,
+    behind a per-packet balancer. No link is proved there, so none can be shown absent."""
+    links = side.index.links
+    is_gone = side.answers & ~side.answers_other & (side.index.addresses.replies[:] >= ENOUGH_PAIRS)
+    return distinct(side.node[links.near[(links.doubt == ix.PER_PACKET) & is_gone[links.far]]])
 
 
 def _lacking(side: Side) -> Array:

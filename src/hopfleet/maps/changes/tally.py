@@ -85,7 +85,7 @@ class Tally:
         return answers.Cause(
             kind=kinds[2 * culprit.is_router + (culprit.side is self._both.new)],
             links=links,
-            alternatives=[link for each in finding.alternatives for link in map_.links(each.rows)],
+            alternatives=map_.links(np.array(finding.alternatives, np.int64)),
             moved=self.users(list(pairs), page),
         )
 
