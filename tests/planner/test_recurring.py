@@ -11,6 +11,7 @@ from hopfleet.lab.simulator import Conditions
 from hopfleet.lab.simulator.faults import Incident, Mishap
 from hopfleet.shard.notebook import gather
 from tests.planner.test_path_ends import play
+from tests.support.known import known_issue
 from tests.support.scripted import Round
 
 LOOPBACK = "2001:db8:ffff::1"
@@ -106,3 +107,14 @@ def test_some_prefixes_end_at_the_first_pass_of_a_listed_router(tmp_path):
     drawing.network = lambda: network
     score = listed_as_one(drawing, tmp_path, "red blue").score
     assert score.paths.accuracy.share == 1, score.render(examples=5)
+
+
+@known_issue("A listed router that forwards by ingress")
+def test_each_of_many_ways_into_such_a_router_leads_on_by_its_own(tmp_path):
+    drawing = Drawing(24, "gw# up#").link("red x1 x2 out").link("blue y1 y2 out")
+    for vantage in range(24):
+        drawing.link(f"up{vantage} {'red' if vantage % 3 else 'blue'}")
+    drawing.sites("out border# edge#", 4, 4)
+    for seed in range(4):
+        result = listed_as_one(drawing, tmp_path / str(seed), "red blue", seed=seed)
+        assert result.score.paths.accuracy.share == 1
