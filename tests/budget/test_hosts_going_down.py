@@ -9,6 +9,7 @@ from hopfleet.lab.simulator import run
 from tests.budget.test_bunched_errors import Discovering
 from tests.budget.test_overruns import all_listed, overrun
 from tests.shard.test_between_rounds import trace_live
+from tests.support.known import known_issue
 
 VANTAGES = 20
 
@@ -77,3 +78,14 @@ def test_silent_routers_on_their_own_ways_hold_up_no_other_vantages_trace(
     )
     _, traces = trace_live(network, [(v, network.target(0)) for v in range(64)], out=tmp_path)
     assert all(isinstance(each, list) for each in traces)
+
+
+@pytest.mark.parametrize(
+    "least", [12, pytest.param(24, marks=known_issue("Many live traces to a dead address"))]
+)
+def test_traces_that_must_take_turns_at_a_dead_address_end_one_after_another(tmp_path, least):
+    drawing = Drawing(24, "gw# a# b# core").sites("core s t edge", 1, 1, [Fate.LATE_UNREACHABLE])
+    network = drawing.set("a# s", silent=True).network()
+    pairs = [(vantage, network.target(0)) for vantage in range(24)]
+    _, traces = trace_live(network, pairs, out=tmp_path, look=4)
+    assert sum(isinstance(each, list) for each in traces) >= least

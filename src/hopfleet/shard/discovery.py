@@ -8,6 +8,7 @@ refusal is dear, they go one by one, since the first may show that the others ar
 """
 
 import math
+from bisect import insort
 from collections import deque
 from collections.abc import Collection
 from itertools import islice
@@ -66,7 +67,11 @@ class Discovery:
         if flow.prefix in self._needed and request.step in _REPEATS:  # or it would seem lost
             request.wait_s = max(request.wait_s, constants.DISCOVERY_S)
         if is_full := len(sent) >= most:
-            self._waiting.setdefault(lane, deque()).append(request)
+            waiting = self._waiting.setdefault(lane, deque())
+            if lane.endswith(_UNLISTED):  # or all traces would time out together
+                insort(waiting, request, key=_began)
+            else:
+                waiting.append(request)
             self._furthest.setdefault(toward(flow), {})
             self._scout(request, sent)
         else:
@@ -255,6 +260,10 @@ def _has_fallen_silent(flow: Flow) -> bool:
     """Past the last hop that it has expired at."""
     silent = [hop for hop, result in flow.results.items() if result.responder is None]
     return bool(silent) and not expired_from(flow, max(silent))
+
+
+def _began(request: Request) -> float:
+    return min(result.time for result in request.flow.results.values())
 
 
 def _speak_for(unanswered: Collection[int], flow: Flow) -> bool:
