@@ -21,8 +21,10 @@ Two cases stay undecided, and have `may_be_idle`:
 ### Why no further probe settles them
 - **The emptied link.** With `A B` up, the drawn network was probed twice: with `X B` working, and with it failed. Three vantages sent every method, four flows and hop limits 1 to 13 to every target and to every router address, both ends of `X B` among them.
   All 51,480 answers were the same in outcome, sender, code and hop limits. And the failed case is the network of `test_a_shorter_standby_is_no_good_news`, which must give `link_down`. So one of the two tests fails whatever the monitor sends.
-- **The diamond.** Its twin is one router with two links from `A`, of which the first has failed. In both, flows meet only the second address and then `B`, and the first address still answers at its old hop. The twins differ only in whether two addresses are one router,
-  so any probe that settles it is an alias probe, and the round has sent those. One difference was seen: the two Echo Replies arrived with hop limits 249 and 250. That is no evidence, since one router's replies can return by ways of two lengths, and it would misname such a bundle's failure.
+- **The diamond.** Its twin is one router with two links from `A`, of which the first has failed. Both were drawn with routers that reply alike, and probed: three vantages, every method, four flows and hop limits 1 to 13, toward every target, every address that a trace had shown, and each one's neighbour in its /127.
+  Of 9,945 sets of answers, 104 differed in outcome, sender, code or hop limits. All were toward two of those neighbours, which lie far from the diamond and are numbered at random. So naming the link out of the diamond would misname the bundle's failure.
+  Over ten seeds, the right link was named in six, where the two routers' replies start with different hop limits. In three more, their Echo Replies arrived one hop apart, and in one they were equal. The twin was right in all ten.
+  One hop is no evidence, since one router's replies can return by ways of two lengths. A rule on it would fit the emulator, which draws each router's way back at random, and not a real diamond, whose branches are equally far.
 
 ## Test
 The tests of `may_be_idle`, and "out of a diamond of listed routers into a loopback", in `tests/monitor/test_changes.py`. The two undecided cases are expected failures there.
