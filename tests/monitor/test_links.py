@@ -13,6 +13,7 @@ from hopfleet.lab.emulator.tables import Source
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
 from hopfleet.maps.reader import Map
 from hopfleet.monitor.monitor import Chart
+from hopfleet.monitor.wires import Wires
 from tests.monitor.scenes import FOR_GOOD_S, Scene, backbone, next_round, with_spare
 
 
@@ -46,6 +47,18 @@ def test_all_ways_into_a_silent_router_are_traced_for_its_link(tmp_path):
     (event,) = watch.run(60)
     pairs = touched_pairs(Map(scene.map), event, 20)
     assert len({each.vantage for each in pairs}) == event.vantages == 3
+
+
+def test_a_link_into_a_loopback_is_named_if_its_witnesses_have_one_origin(tmp_path, monkeypatch):
+    def find_them(self):
+        find(self)
+        origin = self.baseline.origin
+        self.witnesses["hop"] *= origin[self.witnesses["prefix"]] == origin[0]
+
+    find = Wires._find_witnesses
+    monkeypatch.setattr(Wires, "_find_witnesses", find_them)
+    scene = Scene(with_spare(B=Source.LOOPBACK), tmp_path)
+    expect(scene, scene.watch(), "down", "A B", within_s=120)
 
 
 def test_members_of_an_exchange_are_not_one_link(tmp_path):

@@ -46,6 +46,10 @@ class Impact:
         self._key = distinct(np.concatenate(keys))  # address, pair
         weights = self.sizes[self._class[ix.low(self._key)]] / (each * len(baseline.origin))
         self.share = np.bincount(ix.high(self._key), weights, len(baseline.router))  # by address
+        # By address too: whether it lies on the way to several origins.
+        ids, origins = ix.high(self._key), baseline.origin[self._class[ix.low(self._key)]]
+        differs = (ids[1:] == ids[:-1]) & (origins[1:] != origins[:-1])
+        self.is_transit = np.bincount(ids[1:][differs], minlength=len(baseline.router)) > 0
 
     def pairs_across(self, address: int, senders: Sequence[int], most: int) -> list[FlowHop]:
         """Some from these of the job's vantages whose paths list it. Their flows may miss it."""

@@ -44,7 +44,8 @@ class Chart:
 
     def __init__(self, job: Job, map_dir: Path) -> None:
         self.baseline = baseline = Baseline(job, Map(map_dir))
-        self.wires, self.impact = Wires(baseline), Impact(baseline)
+        self.impact = Impact(baseline)
+        self.wires = Wires(baseline, self.impact.is_transit)
         self.samples, self.pairs = Samples(baseline), mapped_pairs(self.wires)
         self.manifest = baseline.map.manifest
 

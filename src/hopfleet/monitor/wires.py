@@ -23,9 +23,9 @@ _REPLIES_AT_ONCE = 1 << 18
 
 
 class Wires:
-    """In order of `far`."""
+    """In order of `far`. `in_transit` is `Impact.is_transit`, which a few witnesses can miss."""
 
-    def __init__(self, baseline: Baseline) -> None:
+    def __init__(self, baseline: Baseline, in_transit: Array) -> None:
         self.baseline, index, router = baseline, baseline.index, baseline.router
         links = index.links.take(index.links.doubt == 0)
         keys = link_key(links.far, router[links.near], links.gap)
@@ -49,7 +49,7 @@ class Wires:
         self.first = self.witnesses[np.arange(len(self)), is_there.argmax(axis=1)]
         origins = baseline.origin[self.witnesses["prefix"]].T
         is_transit = (is_there.T & (origins != baseline.origin[self.first["prefix"]])).any(axis=0)
-        self.needs_near = self.is_shared | is_sole & is_transit
+        self.needs_near = self.is_shared | is_sole & (is_transit | in_transit[self.far])
 
     def __len__(self) -> int:
         return len(self.far)
