@@ -14,7 +14,7 @@ From half of the replies on, the packets equal those of a per-packet balancer wh
 A route that flaps within a proof gives other answers to its repeats. Only their order tells it from a balancer, and one that takes turns has runs too.
 
 ## Tried
-- **Why it goes on.** In another run of that network, nearly every retrace came from a gap that loss had made, and that fell at its second look. Each took minutes, and a block's retraces wait for one another. At 4,000 s its cancelled map had one false last hop, `agreed`, before a target that answers. That was not examined.
+- **Why it goes on.** In another run of that network, nearly every retrace came from a gap that loss had made, and that fell at its second look. Each took minutes, and a block's retraces wait for one another. At 4,000 s its cancelled map had [one false last hop](last-hop-behind-heavy-loss.md).
 - **A retrace that keeps the failures of proofs whose ends both kept answering.** Proofs fell from 199,000 probes to 120,000, and the round had still not ended at 4,000 s. That run was warm and the other cold, so even the saving is unsure. Not kept.
 - **Proving a doubted pair again from the same vantage,** ever more rarely. On a drawing whose route flaps every 3 s, that proved the other way's two links. At 0.5, 10 and 25 s it changed nothing, and every per-packet balancer would pay for it. Not kept.
   None of those rounds published a link between the two ways.

@@ -1,5 +1,7 @@
 """Whole rounds whose last hops answer in ways that mislead."""
 
+from random import Random
+
 import pytest
 
 from hopfleet.core.findings import Ending
@@ -11,6 +13,7 @@ from hopfleet.lab.emulator.profiles import Profile
 from hopfleet.lab.emulator.routers import HOST
 from hopfleet.lab.emulator.tables import Fate, Filter, Hashed, Quirk
 from tests.support.census import Count
+from tests.support.known import known_issue
 from tests.support.scripted import Round
 
 
@@ -228,3 +231,21 @@ def test_a_short_branchs_arrival_hides_no_silent_routers_of_a_long_one(silent, l
     network = drawing.network()
     for seed in range(10):
         assert not Count(network, network.job(settings=Settings(protocol=protocol)), seed).wrong()
+
+
+@known_issue("Links behind heavy loss")
+def test_a_last_hop_behind_heavy_loss_is_heard_before_a_target_that_answers(monkeypatch):
+    network, draft = (
+        Drawing(4).sites("core agg# edge#", 40, 3, [Fate.ANSWERS]).network(),
+        Routers.draft,
+    )
+    space = {network.target(prefix, 0)[:6] for prefix in range(30)}
+
+    def lossy(self, vantage, method, target, label, ports, hop, sent_s):
+        is_lost = hop > 4 and target[:6] in space and random.random() > 0.32
+        return None if is_lost else draft(self, vantage, method, target, label, ports, hop, sent_s)
+
+    monkeypatch.setattr(Routers, "draft", lossy)
+    for seed in range(30):
+        random = Random(seed)
+        assert not Count(network, seed=seed).wrong()
