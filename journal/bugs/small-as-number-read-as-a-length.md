@@ -11,7 +11,9 @@ Beside it: `PREFIX 64500_64501` and a pfx2as line with a remark lost their origi
 Any number up to 128 after a bare address made the line a pfx2as line.
 
 ## Fix
-Without an origin after it, and with host bits beyond that length, the line can be read in two ways and is refused. So is a pair's bare network beside a column of lengths. The two origins are read.
+Without an origin after it, and with host bits beyond that length, the line can be read in two ways and is refused. So is a pair's bare network beside a column of lengths.
+
+Reading those two origins too was tried and undone. An independent test found that remarks such as `opted out` were then refused, and that `2026_11_02` became AS2026. Such a line's origin stays unknown.
 
 ## Test
 The last three in `tests/inputs/test_stray_cells.py`.

@@ -68,8 +68,9 @@ def test_a_small_number_after_a_host_may_be_its_origin(saved, line):
         (f"{HOST} AS42", 128, 42),
         (f"{HOST} /42", 42, 0),
         ("3fff:4:: 48", 48, 0),
-        (f"{NET}\t64500_64501", 48, 64500),
-        ("3fff:4::\t48\t64500\toffice", 48, 64500),
+        (f"{NET} 2026_11_12 moved", 48, 0),
+        ("3fff:4:: 48 opted out", 48, 0),
+        ("3fff:4:: 48 1. floor", 48, 0),
     ],
 )
 def test_a_lists_length_and_origin_are_told_apart(saved, line, length, asn):

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import cache, partial
-from itertools import chain, islice, pairwise, takewhile
+from itertools import chain, islice, pairwise
 from socket import AF_INET6, inet_pton
 
 import numpy as np
@@ -40,7 +40,6 @@ _BGPDUMP = ("TABLE_DUMP", "BGP4MP")
 _COMMENT = re.compile(r'[\s"]*[#;]')
 _WORD = re.compile(r'[^\s,;|"]+')
 _LENGTH = re.compile(r"/?(\d+)(\.0*)?")  # a data frame saves 48 as 48.0
-_ORIGINS = re.compile(r"(AS)?\d+(\.0*)?(_[\d_]+)?", re.IGNORECASE)
 _PREFIX = re.compile(r":[0-9a-f]*:[0-9a-f]*/\d", re.IGNORECASE)
 _STRAY_LENGTH = re.compile(r"(?<![\w/])(/|(prefix ?len|len|length|mask)\b)[ :=]*\d{1,3}\b", re.I)
 _MASK = re.compile(
@@ -260,20 +259,21 @@ def _list_cells(prefix: str, *rest: str) -> tuple[str, str, str, str]:
         raise ValueError("this is a range; write it as prefixes")
     if "/" not in prefix and (length := _LENGTH.fullmatch(rest[0])) and int(length[1]) <= 128:
         _check_remarks(f"{prefix}/{int(length[1])}", rest)
-        origins = list(takewhile(_ORIGINS.fullmatch, rest[1:]))
-        if not origins and rest[0][0] != "/" and _has_host_bits(prefix, int(length[1])):
+        has_origin = len(rest) > 1 and rest[1].upper().removeprefix("AS")[:1].isdecimal()
+        if not has_origin and rest[0][0] != "/" and _has_host_bits(prefix, int(length[1])):
             raise ValueError(
                 f"{quote(rest[0])} may be a length or an AS number; write /{length[1]} "
                 f"right after the address, or AS{length[1]}"
             )
         # A comma within the first origin makes it an AS set, which names no single origin.
-        is_set = len(origins) > 1 and "_" not in rest[1]
+        is_set = len(rest) > 2 and "_" not in rest[1]
         return prefix, length[1], "", rest[1] if len(rest) > 1 and not is_set else ""
     address, rest = (rest[0], rest[1:]) if rest[0].count(":") > 1 else ("", rest)
     _check_remarks(prefix, rest)
     if prefix.endswith("::") and not address:
         raise ValueError(f"{quote(prefix)} looks like a network, but {quote(rest[0])} is no length")
-    return prefix, "", address, rest[0] if rest and _ORIGINS.fullmatch(rest[0]) else ""
+    is_asn = rest and rest[0].upper().removeprefix("AS").isdecimal()
+    return prefix, "", address, rest[0] if is_asn else ""
 
 
 def _has_host_bits(address: str, length: int) -> bool:
