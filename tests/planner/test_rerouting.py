@@ -16,6 +16,8 @@ from hopfleet.lab.simulator.faults import Incident, Mishap
 from hopfleet.maps.manifest import read_manifest
 from hopfleet.maps.reader import Map
 from hopfleet.planner import constants
+from hopfleet.planner.census.asker import NOBODY
+from hopfleet.planner.census.view import View
 from hopfleet.planner.changes.rerouting import Rerouting
 from hopfleet.shard.notebook import gather, to_findings
 from hopfleet.shard.shard import Shard
@@ -310,3 +312,17 @@ def test_a_successor_gives_a_vantage_the_paths_that_it_missed_in_a_retrace(tmp_p
     incidents = back, Incident(end_s - 2, Mishap.CRASH, "shard")
     result = play(drawing, tmp_path / "back", conditions=Conditions(incidents=incidents))
     assert (result.run.failovers, ways(result)) == (1, {"p q"})
+
+
+def test_second_looks_that_always_differ_cost_no_more_than_other_alarms(tmp_path, monkeypatch):
+    """As they can behind uneven per-packet branches that no vantage has yet seen both of."""
+
+    async def differ(view, prefix, repeat):
+        trace = view.asker.new_trace(prefix)
+        [nearer] = await view.asker.ask_of(trace, [(1, NOBODY)], "repeat", 1.0)
+        return nearer
+
+    monkeypatch.setattr(View, "find_change", differ)
+    result = play(Drawing(2).sites("core edge#", 1, targets=1, fates=[Fate.DARK]), tmp_path)
+    assert 0 < restarts(result) <= constants.MOST_ALARMS + 1
+    assert result.score.paths.accuracy.share == 1 and not result.run.manifest.partial

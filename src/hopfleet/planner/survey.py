@@ -70,7 +70,15 @@ class Survey:
 
         tracer = Tracer(prober, job, random, index)
         self.census = Census(
-            prober, job, tracer.flows, random, saved, previous, tracer.vantages, tracer.proving.loss
+            prober,
+            job,
+            tracer.flows,
+            random,
+            saved,
+            previous,
+            tracer.vantages,
+            tracer.proving.loss,
+            self._outdate,
         )
         self._mapper = Mapper(
             tracer,

@@ -130,4 +130,8 @@ class SecondLooks:
                 return
             if repeat.is_refusal and self._are_alike(replace(repeat, ending=Ending.DARK), now):
                 return  # it may have been lost; `Refusals` asks once the router is at rest
-        self._prober.note("outdated", prefix, change.id)
+        if repeat.is_silence and change.responder and self._context.alarm:
+            # A per-packet balancer can do that each time. A true move fails the tree's check too.
+            self._context.alarm([prefix], change.id)
+        else:
+            self._prober.note("outdated", prefix, change.id)
