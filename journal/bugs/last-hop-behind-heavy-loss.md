@@ -9,11 +9,11 @@ The router before a last hop was published as `agreed`, toward a target that ans
 ## Cause
 The probes that make a silence follow the whole fleet's loss, and not that of one way.
 
-## Tried
-If a hop before the target is silent, and the target has left probes unanswered too, ask that hop 16 times. None of the 900 was then wrong. It is not in the product, as it has had no wider test.
+## Fix
+If a hop before the target is silent, and the target has left probes unanswered too, that hop is asked 16 times. None of the 900 is then wrong. The first network was not run again.
 
 ## Test
-`test_a_last_hop_behind_heavy_loss_is_heard_before_a_target_that_answers` in `tests/planner/test_odd_ends.py` is expected to fail.
+`test_a_last_hop_behind_heavy_loss_is_heard_before_a_target_that_answers` in `tests/planner/test_odd_ends.py`.
 
 ## Cost
 Up to 16 probes, a second or so apart, for a target behind a silent router that loses or limits its replies.

@@ -13,7 +13,6 @@ from hopfleet.lab.emulator.profiles import Profile
 from hopfleet.lab.emulator.routers import HOST
 from hopfleet.lab.emulator.tables import Fate, Filter, Hashed, Quirk
 from tests.support.census import Count
-from tests.support.known import known_issue
 from tests.support.scripted import Round
 
 
@@ -233,7 +232,6 @@ def test_a_short_branchs_arrival_hides_no_silent_routers_of_a_long_one(silent, l
         assert not Count(network, network.job(settings=Settings(protocol=protocol)), seed).wrong()
 
 
-@known_issue("Links behind heavy loss")
 def test_a_last_hop_behind_heavy_loss_is_heard_before_a_target_that_answers(monkeypatch):
     network, draft = (
         Drawing(4).sites("core agg# edge#", 40, 3, [Fate.ANSWERS]).network(),

@@ -385,6 +385,8 @@ class View:
             least = 2 * constants.PROBE_TRIES  # other work may keep that router's bucket drained
         if top in trace.zeroes and record.quotes:
             least = 2 * constants.PROBE_TRIES  # it has answered for the router before it
+        if trace.arrival and trace.gap > 1 and trace.unanswered >= distance(trace.arrival):
+            least = max(least, constants.MOST_TRIES)  # the target's own replies are lost too
         is_rare = self._is_on_rare_branch(record)
         if (is_rare or self.is_random) and trace.misses.get(top, 0) >= constants.PROBE_TRIES:
             least = constants.RAREST_BRANCH_TRIES  # few probes meet even this router
