@@ -118,3 +118,8 @@ def test_each_of_many_ways_into_such_a_router_leads_on_by_its_own(tmp_path):
     for seed in range(4):
         result = listed_as_one(drawing, tmp_path / str(seed), "red blue", seed=seed)
         assert result.score.paths.accuracy.share == 1
+
+
+def test_the_link_into_a_last_hops_distant_second_pass_is_published(tmp_path):
+    drawing = Drawing(4).sites("core red a b c blue", 1, 4).set("red blue", answers_from=LOOPBACK)
+    assert f"c {LOOPBACK}" in play(drawing, tmp_path).links()

@@ -32,6 +32,8 @@ class Turns:
         prefix, ending = (to_numpy(found["ends"][name]) for name in ("prefix", "ending"))
         rows = last_rows(prefix.astype(np.int64))
         self._straight = prefix[rows][ending[rows] < Ending.LOOP]
+        # The census's end has lasted, though its router may stand at an earlier hop too.
+        self._ends = ix.pair_key(prefix, book.ids(found["ends"]["last_hop"]))[rows]
         self._recurring = book.ids(found["stand_ins"]["shown"])
 
     def unproved(self, heard: Answers, prefix: Array) -> Array:
@@ -39,6 +41,7 @@ class Turns:
         back = _comebacks(heard)
         back = back[np.isin(prefix[back], self._straight)]
         back = back[~np.isin(heard.responder[back], self._recurring)]
+        back = back[~np.isin(ix.pair_key(prefix[back], heard.responder[back]), self._ends)]
         if not len(back):
             return np.zeros(0, np.int64)
         rest = heard._replace(responder=heard.responder.copy())
