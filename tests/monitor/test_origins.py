@@ -8,6 +8,7 @@ from hopfleet.lab.emulator.tables import Fate
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
 from hopfleet.monitor import routes
 from tests.monitor.scenes import FOR_GOOD_S, Scene, next_round
+from tests.support.known import known_issue
 
 
 def origins(fate, targets=4):
@@ -153,3 +154,40 @@ def test_refusals_that_are_rate_limited_are_an_outage(tmp_path):
     watch = scene.watch()
     scene.network.prefixes["fate"][:4] = Fate.UNREACHABLE
     assert extents(watch.run(200)) == [("unreachable", 4, 12)]
+
+
+@pytest.fixture
+def taken_in(tmp_path):
+    """A round has just ended, whose map has a move that nobody has seen."""
+    drawing = Drawing().sites("core P e# last#", 3, 2).reroute("P e1", "P Q R S e1", FOR_GOOD_S)
+    watch = (scene := Scene(drawing, tmp_path / "first")).watch()
+    watch.change(scene.fail("P e1"))
+    watch.begin_round(tmp_path / "second")
+    watch.monitor.stop()
+    watch.monitor.take = lambda: ([], [])
+    while watch.has_round:
+        watch.run(1)
+    return watch
+
+
+@pytest.mark.parametrize(("after_s", "lasts_s"), [(0, 40), (14, 150)])
+def test_a_pause_does_not_void_the_last_look(taken_in, after_s, lasts_s):
+    for taken_in.is_paused, seconds in (False, after_s), (True, lasts_s), (False, 90):
+        taken_in.run(seconds)
+    assert [each.kind for each in taken_in.events] == ["rerouted"]
+    assert taken_in.run(30) == [] and taken_in._turn == 1, "it has gone on to the new map"
+
+
+def test_absent_agents_do_not_void_the_last_look(taken_in):
+    for agent in range(3):
+        taken_in.stage._strike(Incident(0, Mishap.CRASH, "agent", agent, 40))
+    assert [each.kind for each in taken_in.run(130)] == ["rerouted"]
+
+
+@known_issue("A change that a short round took in")
+def test_a_late_successor_takes_the_last_look(taken_in):
+    taken_in.is_paused = True
+    taken_in.run(125)
+    taken_in.stage._strike(Incident(0, Mishap.CRASH, "shard"))
+    taken_in.is_paused = False
+    assert taken_in.run(100)

@@ -36,6 +36,7 @@ from hopfleet.planner.probing import Prober
 # soon after a round's end first concludes the map before, for so long at most.
 HANDOVER_S = 120.0
 LAST_LOOKS, LAST_LOOK_S = 8, 2.0  # that each rover takes then
+LAST_TRIES = 4  # if probing stalls meanwhile; the new map must get its turn
 UNSENT_S = 60.0  # without any sentinel, after which nothing is being watched
 
 
@@ -132,6 +133,17 @@ class Monitor:
             await self._gate.prober.sleep(TICK_S)
 
     async def _conclude(self) -> None:
+        """A look in which probing has stalled may have missed a change, or given one up."""
+        ticks = [*self._ticks]
+        for _ in range(LAST_TRIES):
+            if await self._look_last():
+                return
+            self._ticks[:] = ticks
+            while self._gate.is_stalled:
+                await self._prober.sleep(TICK_S)
+
+    async def _look_last(self) -> bool:
+        """Return whether probes could be sent throughout."""
         prober, ends_at = self._gate.prober, self._prober.now + HANDOVER_S
         for part in self._links, self._pairs:
             part.sentinels.hasten(LAST_LOOKS * LAST_LOOK_S / 2)
@@ -139,10 +151,13 @@ class Monitor:
             for rovers in self._routes.sentinels, self._ends.sentinels:
                 rovers.hasten(LAST_LOOK_S)
             await prober.sleep(LAST_LOOK_S)
+            if self._gate.is_stalled:
+                return False
         # Rovers would raise new inquiries without end.
         self._ticks[:] = self._links.sentinels.tick, self._pairs.tick
-        while self._asker.inquiries and prober.now < ends_at:
+        while self._asker.inquiries and prober.now < ends_at and not self._gate.is_stalled:
             await prober.sleep(TICK_S)
+        return not self._gate.is_stalled
 
     def _suspect(self, flow_hop: FlowHop, expected: Address | None = None) -> None:
         self._routes.suspect(flow_hop, expected)

@@ -20,6 +20,7 @@ MOST_PENDING = 8_000  # of one kind
 # held up for longer takes its place in the spacing once more.
 PENDING_S = 0.5
 REFUSAL_S = 2.0  # between those that may draw one router's Unreachable, which is often scarcer
+STALL_S = 8.0  # without any result, after which probing is paused or the agents are away
 
 
 class Gate:
@@ -35,10 +36,16 @@ class Gate:
         self._room = np.ceil(PENDING_S / self._spacing_s).astype(int)
         self.heard_at = np.full(len(rates), -math.inf)  # by router: its last reply to the monitor
         self.sent_at = prober.now  # of the latest
+        self._pending, self._waits_since = 0, prober.now
         self.names = np.full(len(rates), NONE)  # by address: its id in `Prober.addresses`
         self.names[table.seen] = prober.addresses.ids(packed(table.address[table.seen]))
         self._ids = np.full(len(prober.addresses) + 1, NONE)
         self._ids[self.names[table.seen]] = np.flatnonzero(table.seen)
+
+    @property
+    def is_stalled(self) -> bool:
+        is_overdue = self._pending > 0 and self.prober.now > self._waits_since + STALL_S
+        return is_overdue or not self.prober.alive
 
     def ids(self, names: Array) -> Array:
         """The reverse of `names`."""
@@ -55,6 +62,8 @@ class Gate:
         self._free_at[asked] = now + self._spacing_s[asked]
         self._refuses_at[asked[may_be_refused[admitted]]] = now + REFUSAL_S
         self._room[asked] -= 1
+        self._waits_since = self._waits_since if self._pending else now
+        self._pending += len(admitted)
         return admitted
 
     def release(self, addresses: Array, admitted_at: Array, sent_at: Array) -> None:
@@ -63,6 +72,7 @@ class Gate:
         late = routers[sent_at > admitted_at + PENDING_S]
         self._free_at[late] = np.maximum(self._free_at[late], self.prober.now)
         np.add.at(self._free_at, late, self._spacing_s[late])
+        self._pending, self._waits_since = self._pending - len(addresses), self.prober.now
         self.sent_at = max(self.sent_at, float(sent_at.max()))
 
 
