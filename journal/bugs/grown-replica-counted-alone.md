@@ -8,4 +8,4 @@ All five runs went wrong. In one, 37 of 422 confirmed results were lost.
 **Fix.** That rule now refuses only an invitation: accepted newcomers always count. Newcomers with another `control` are not accepted, and `grow` says so.
 A lone replica that comes back with etcd after it has accepted starts as one of three, and the change goes on as any other change of `control`.
 
-**Tests.** The last two in `tests/coordinator/test_growth.py`, and the last in `tests/coordinator/test_roster.py`. **Cost:** none.
+**Tests.** The last two in `tests/coordinator/test_growth.py`, and `test_a_lone_replica_that_turns_to_etcd…` in `tests/coordinator/test_roster.py`. **Cost:** none.

@@ -316,3 +316,14 @@ def test_a_disk_from_before_a_growth_from_one_does_not_run_alone(
     asyncio.run(Disk(tmp_path / "a/a/store").remember(Marks(incarnations=incarnations)))
     assert start(late="a", a="a", b="abc")[0] == (RUNS if was_shrunk else REFUSED)
     assert start(cut_off="a", a="a", b="abc", c="abc")[0] == (RUNS if was_shrunk else STOPS)
+
+
+@pytest.mark.parametrize(("generation", "fate"), [(2, REFUSED), (4, RUNS)])
+def test_a_lone_restored_disk_gives_way_only_to_a_later_restore(start, tmp_path, generation, fate):
+    restore_generation(tmp_path, ["aa"], 1)
+    assert start(a="a") == [RUNS]
+    name_generation(tmp_path, ["aa"], generation)
+    restore_generation(tmp_path, ["bb", "cc"], 1)
+    assert start(b="abc", c="abc") == [RUNS] * 2
+    name_generation(tmp_path, ["bb", "cc"], 3)
+    assert start(late="a", a="a", b="abc", c="abc")[0] == fate

@@ -17,7 +17,9 @@ from tests.support.simulated_loop import simulate
     ("listed", "told", "running"),
     [("abc", "axy", "axy"), ("axy", "abc", "axy"), ("axc", "aby", "axy"), ("a", "axy", "axy")],
 )
-def test_it_finds_the_replicas_where_they_run(tmp_path, monkeypatch, listed, told, running):
+def test_it_finds_the_replicas_where_they_run_and_keeps_to_that_while_one_is_down(
+    tmp_path, monkeypatch, listed, told, running
+):
     text = 'credentials = "k"\ndata = "data"\n[job]\ntargets = "t"\nvantages = "v"\n'
     for name, host in zip("abc", listed, strict=False):
         text += f'[[replica]]\nname = "{name}"\nhost = "{host}"\n'
@@ -38,6 +40,11 @@ def test_it_finds_the_replicas_where_they_run(tmp_path, monkeypatch, listed, tol
             if turn > 20:
                 assert worker._config.addresses == [f"{at}:7400" for at in running]
                 assert sum(worker._reached_by.values()) == 3
+        switch.isolate(running[-1])
+        for _ in range(40):
+            worker._count_with(briefing)
+            await asyncio.sleep(0.5)
+            assert worker._config.addresses == [f"{at}:7400" for at in running]
         calling.cancel()
 
     simulate(scenario())

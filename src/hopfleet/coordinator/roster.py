@@ -92,7 +92,7 @@ class Roster:
     def claim(self) -> str | None:
         """Why one that lists only itself must stop: others count on it, and it calls nobody.
 
-        It has started alone while most were down, or on a disk from before it was joined.
+        It has started alone while most were down, or on a disk from before a growth or a restore.
         """
         own = self.own
         others = [each for each in self.heard.values() if own.name in each.replicas]
@@ -102,6 +102,7 @@ class Roster:
         is_chosen = own.generation.backups  # by a restore
         claimants = [o for o in others if 2 * len(others) > len(o.replicas) and not is_chosen]
         claimants += [] if self._has_had_others else joined
+        claimants += filter(own.is_outlived_by, others)
         if len(own.replicas) > 1 or not claimants:
             return None
         refusal = stored_set.refusal(self._config, claimants[0].replicas, claimants[0].name)

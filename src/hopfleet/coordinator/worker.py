@@ -57,6 +57,7 @@ class _Worker:
         self._clock = asyncio.get_running_loop().time
         self._replicas = [Client(self._network, address) for address in config.addresses]
         self._listed = dict(zip(config.names, config.replicas, strict=True))
+        self._tried = config.replicas  # by those clients
         self._reached_by: dict[Client, bool] = {}  # the replicas that answer
         self._refusals: dict[Client, str] = {}
         self._trouble: str | None = None
@@ -118,16 +119,21 @@ class _Worker:
 
     def _count_with(self, briefing: calls.Briefing) -> None:
         """The replicas say who they are, and the file only where to look for them."""
-        replicas = tuple(map(self._way_to, briefing.names, briefing.replicas))
-        if replicas and replicas != self._config.replicas:
-            self._config = replace(self._config, replicas=replicas)
-            known = {each.address: each for each in self._replicas}
-            addresses = self._config.addresses
+        if not (tried := tuple(map(self._way_to, briefing.names, briefing.replicas))):
+            return
+        if tried != self._tried:
+            known, self._tried = {each.address: each for each in self._replicas}, tried
+            addresses = (each.address for each in tried)
             self._replicas = [known.get(at) or Client(self._network, at) for at in addresses]
+        # Roles keep the addresses that they start with, so those change only to one that answers.
+        working = {each.address for each in self._reached_by}
+        before = {each.name: each for each in self._config.replicas}
+        replicas = (it if it.address in working else before.get(it.name, it) for it in tried)
+        self._config = replace(self._config, replicas=tuple(replicas))
 
     def _way_to(self, name: str, told: str) -> Replica:
         """Either file may be from before a move, so the addresses take turns until one works."""
-        used = dict(zip(self._config.names, self._config.replicas, strict=True)).get(name)
+        used = next((each for each in self._tried if each.name == name), None)
         if used and all(each.address != used.address for each in self._refusals):
             return used
         if (listed := self._listed.get(name)) and (listed != used or listed.address == told):
