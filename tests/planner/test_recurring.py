@@ -15,6 +15,7 @@ from tests.support.known import known_issue
 from tests.support.scripted import Round
 
 LOOPBACK = "2001:db8:ffff::1"
+ONE_LOOPBACK = known_issue("A last hop that is passed twice")
 
 
 def shown(chain):
@@ -123,3 +124,24 @@ def test_each_of_many_ways_into_such_a_router_leads_on_by_its_own(tmp_path):
 def test_the_link_into_a_last_hops_distant_second_pass_is_published(tmp_path):
     drawing = Drawing(4).sites("core red a b c blue", 1, 4).set("red blue", answers_from=LOOPBACK)
     assert f"c {LOOPBACK}" in play(drawing, tmp_path).links()
+
+
+@pytest.mark.parametrize("fate", [Fate.ANSWERS, Fate.DARK])
+@pytest.mark.parametrize("is_listed", [True, pytest.param(False, marks=ONE_LOOPBACK)])
+def test_a_silent_firewall_lies_between_a_last_hops_two_passes(tmp_path, is_listed, fate):
+    drawing = Drawing(4).sites("core border red firewall blue", 1, 4, [fate])
+    drawing.set("firewall", silent=True)
+    if not is_listed:
+        drawing.set("red blue", answers_from=LOOPBACK)
+    result = listed_as_one(drawing, tmp_path, *["red blue"] * is_listed)
+    assert result.score.paths.accuracy.share == 1
+
+
+@pytest.mark.parametrize("is_listed", [True, pytest.param(False, marks=ONE_LOOPBACK)])
+def test_or_three_boxes_that_answer(tmp_path, is_listed):
+    drawing = Drawing(4).sites("core border red a b c blue", 1, 4)
+    if not is_listed:
+        drawing.set("red blue", answers_from=LOOPBACK)
+    for seed in range(3):
+        result = listed_as_one(drawing, tmp_path / str(seed), *["red blue"] * is_listed, seed=seed)
+        assert result.score.paths.accuracy.share == 1

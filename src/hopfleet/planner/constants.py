@@ -99,7 +99,7 @@ USUAL_VOTES = 3.0  # over the voters: the weight of where all trees go, against 
 LIKENESS = 0.8  # the share of its turns that a tree has from its precedent, not by chance
 FOOTPRINT = 6  # routers; the budget learns the rest
 PAIRINGS = 3  # links from an interface, after which its router's speak for it
-RECURRING_WITHIN, LOOP_TURNS = 3, 3  # hops until an address answers again; turns that make a loop
+RECURRING_WITHIN, LOOP_TURNS = 6, 3  # hops until an address answers again; turns that make a loop
 FIRST_WALKS, MOST_WALKS = 64, 4_000  # at once in a shard; more would only wait for its CPU
 # Walks that each of a tree's first ones starts, and then each later one. Those that are under way
 # together cannot spare one another's probes.

@@ -43,20 +43,23 @@ class Recurring:
         return None
 
     def look_past(
-        self, flow: Flow, hop: int, last_hop: Address, aliases: Collection[Address]
+        self, flow: Flow, hop: int, last_hop: Address, aliases: Collection[Address], silent: int
     ) -> Task[None]:
         """Walks stop at the census's last hop, so one in each tree asks whether its router answers
-        further on too. Another tree's prefix may end at the first of the two."""
+        further on too, past at most so many `silent` hops. Another tree's prefix may end at the
+        first of the two."""
         if (key := (last_hop, flow.prefix)) not in self._ends:
-            work = self._look(flow.again(), hop, last_hop, aliases)
+            work = self._look(flow.again(), hop, last_hop, aliases, silent)
             self._ends[key] = self._prober.tasks.spawn(work)
         return self._ends[key]
 
     async def _look(
-        self, flow: Flow, hop: int, address: Address, aliases: Collection[Address]
+        self, flow: Flow, hop: int, address: Address, aliases: Collection[Address], silent: int
     ) -> None:
         for at in range(hop + 1, hop + 1 + constants.RECURRING_WITHIN):
             after = await self._prober.probe(flow, at, [(None, 0.9)], ("twofold", flow.prefix))
+            if after and not after.responder and (silent := silent - 1) >= 0:
+                continue
             if not (after and after.quoted_hop_limit and (router := router_of(after))):
                 return
             if router in aliases:

@@ -148,7 +148,9 @@ class Walk:
         if at is not goal and not (at.node is goal.node and self._graph.is_listed(at)):
             return False
         aliases = {each.address for each in goal.node.interfaces}
-        await recurring.look_past(self._flow, hop, at.address, aliases)
+        # A firewall between the two may be silent. Elsewhere a silence may be a late refusal's.
+        is_odd = at not in self._tree.destination.last_hops and self._tree.ending <= Ending.REACHED
+        await recurring.look_past(self._flow, hop, at.address, aliases, silent=int(is_odd))
         if is_first := at is not goal and at.address in recurring.first_passes:
             self._graph.part(at, goal)
         return is_first
