@@ -76,18 +76,25 @@ class Recurring:
         await self._proving.prove(flow, hop, hop + 1)
 
     async def _try(self, flow: Flow, passes: dict[int, Address]) -> None:
-        """A loop comes round for ever, and per-packet branches shift an address now and then."""
+        """A loop comes round for ever, and per-packet branches shift an address now and then. Where
+        they shift it into a silence, half of the probes seem lost."""
+        lost = list[int]()
         (first, address), (second, again) = sorted(passes.items())
         try:
             turns = second + constants.LOOP_TURNS * (second - first)
             if turns > constants.LONGEST_PATH:
                 return
             for turn in range(constants.PROOF_TURNS // 2):
-                if turn < constants.PROBE_TRIES and await self._answer(flow, turns, None) == again:
+                if (
+                    turn < constants.PROBE_TRIES
+                    and await self._answer(flow, turns, None, []) == again
+                ):
                     return
                 for hop in first, second:
-                    if await self._answer(flow, hop, passes[hop]) != passes[hop]:
+                    if await self._answer(flow, hop, passes[hop], lost) != passes[hop]:
                         return
+                if len(lost) > constants.PROOF_TURNS // 4:
+                    return
         except Unsent:
             return
         if address != again:
@@ -96,11 +103,14 @@ class Recurring:
             self.addresses.add(address)
             self._prober.note("stand_ins", stand_in(address), address)
 
-    async def _answer(self, flow: Flow, hop: int, likely: Address | None) -> Address | None:
+    async def _answer(
+        self, flow: Flow, hop: int, likely: Address | None, lost: list[int]
+    ) -> Address | None:
         footprint = [(likely, 0.9)] if likely else []
         for _ in range(constants.PROBE_TRIES if likely else 1):
             if not (result := await self._prober.probe(flow, hop, footprint, ("twofold", likely))):
                 raise Unsent
             if result.responder:
                 return router_of(result)
+            lost.append(hop)
         return None
