@@ -1,5 +1,6 @@
 """Whole rounds whose last hops answer in ways that mislead."""
 
+from functools import cache
 from random import Random
 
 import pytest
@@ -13,6 +14,7 @@ from hopfleet.lab.emulator.profiles import Profile
 from hopfleet.lab.emulator.routers import HOST
 from hopfleet.lab.emulator.tables import Fate, Filter, Hashed, Quirk
 from tests.support.census import Count
+from tests.support.known import bounded
 from tests.support.scripted import Round
 
 
@@ -247,3 +249,26 @@ def test_a_last_hop_behind_heavy_loss_is_heard_before_a_target_that_answers(monk
     for seed in range(30):
         random = Random(seed)
         assert not Count(network, seed=seed).wrong()
+
+
+@cache
+def wrong_behind_uneven_branches():
+    """Of 960 ends. The first two shapes are dark, and the third refuses late."""
+
+    def count(drawing, seeds):
+        drawing.link("fork m join").set("fork", hashed=Hashed.PACKET).set("q#", silent=True)
+        network = drawing.network()
+        return sum(len(Count(network, seed=seed).wrong()) for seed in range(seeds))
+
+    def dark(silent):
+        chain = f"core fork join agg {silent} edge#"
+        return Drawing().sites(chain, 4, 6, [Fate.DARK]).link("fork s t u v join")
+
+    late = Drawing(12).sites("core fork join a edge#", 3, 4, [Fate.LATE_UNREACHABLE])
+    late.link("fork s t u join").link("a q0 edge0").set("a edge#", echoes=False)
+    return count(dark("q0"), 10) + count(dark("q0 q1"), 15) + count(late, 30)
+
+
+@bounded("a last hop behind very uneven per-packet branches", 3)
+def test_the_router_before_the_last_hop_is_not_taken_for_it_behind_uneven_branches(most):
+    assert wrong_behind_uneven_branches() <= most

@@ -130,14 +130,17 @@ class View:
             hops = range(hop, max(hop - count, 0), -1)
             await self.asker.ask(trace, hops, ("down", is_placed), at)
 
-    async def _place_refusal(self, trace: Trace) -> None:
-        """One that quotes a hop limit of 0 has got past a router that forwards expired packets.
-        One from a router that was passed may have come by a shorter per-packet branch."""
+    async def _doubt_refuser(self, trace: Trace) -> None:
+        """A refusal from a router that was passed may have come by a shorter per-packet branch."""
         source = trace.refusal and trace.refusal.responder
         if source and source != trace.routers.get(trace.top) and not trace.is_fickle:
             for hop in [hop for hop, router in trace.routers.items() if router == source][:1]:
                 is_steady = await self._is_steady(trace, hop)
                 trace.is_fickle = not (is_steady and await self._is_steady(trace, trace.top))
+
+    async def _place_refusal(self, trace: Trace) -> None:
+        """One that quotes a hop limit of 0 has got past a router that forwards expired packets."""
+        await self._doubt_refuser(trace)
         for _ in range(constants.PASSES):
             if (refusal := trace.refusal) and not refusal.quoted_hop_limit:
                 asks = [(refusal.hop_limit + constants.SHORT_LOOK, [(refusal.responder, 1.0)])]
@@ -177,9 +180,12 @@ class View:
         return False
 
     async def look_back(self, trace: Trace, hop: int, count: int) -> None:
+        was_met = trace.refusal and trace.refusal.responder in trace.routers.values()
         hops = range(max(hop - count, 1), hop)
         if unasked := [h for h in hops if h not in trace.routers and h not in trace.misses]:
             await self.asker.ask(trace, unasked, "back")
+        if not was_met:
+            await self._doubt_refuser(trace)
 
     def adopt(self, trace: Trace, end: End) -> None:
         """Take a predecessor's finished trace, of which only the end is left."""
@@ -388,7 +394,8 @@ class View:
         if trace.arrival and trace.gap > 1 and trace.unanswered >= distance(trace.arrival):
             least = max(least, constants.MOST_TRIES)  # the target's own replies are lost too
         is_rare = self._is_on_rare_branch(record)
-        if (is_rare or self.is_random) and trace.misses.get(top, 0) >= constants.PROBE_TRIES:
+        is_uneven = trace.misses.get(top, 0) >= constants.PROBE_TRIES
+        if (is_rare or self.is_random) and is_uneven:
             least = constants.RAREST_BRANCH_TRIES  # few probes meet even this router
         if is_rare:
             tries = max(least, record.tries(constants.PATCHY_MISSES))
@@ -398,6 +405,8 @@ class View:
         most = self._horizon(trace) - top
         wanted = dict.fromkeys(range(1, look + 1), 1.0) | {1: tries}
         if self._is_fickle:  # each probe draws its branch, past a silent router too
+            if is_uneven:  # and few take the long one, past however many
+                wanted = dict.fromkeys(range(1, constants.LONG_LOOK + 1), constants.MOST_TRIES)
             wanted |= dict.fromkeys(range(1, (most if trace.arrival else look) + 1), tries)
         for further, _ in record.onward:
             wanted[further] = tries
