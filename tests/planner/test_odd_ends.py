@@ -269,6 +269,6 @@ def wrong_behind_uneven_branches():
     return count(dark("q0"), 10) + count(dark("q0 q1"), 15) + count(late, 30)
 
 
-@bounded("a last hop behind very uneven per-packet branches", 3)
+@bounded("a last hop behind very uneven per-packet branches", 1)
 def test_the_router_before_the_last_hop_is_not_taken_for_it_behind_uneven_branches(most):
     assert wrong_behind_uneven_branches() <= most
