@@ -15,6 +15,10 @@ In 14 generated maps, wherever the two were different routers, the hop after the
 ## What is left
 Paths whose two addresses nothing ties, or whose tree is no tail: 9 of 4,800 on the worst map. The same rule for all trees mended none of them.
 
+Two later maps had six such paths in 12,800, of three shapes. Each has two addresses of one /126 or /127 that no flow met in a row, so it crosses that link in both directions.
+That was not made a rule. Loopbacks that are numbered in sequence give the same sign on a true path, and a cut at that link would have mended only one shape: the others turn back over a further router with no such sign.
+All hops of the turn are `inferred`, with their support.
+
 ## Test
 `test_a_path_that_passes_its_last_hop_by_another_address` in `tests/maps/test_false_branches.py`.
 

@@ -21,7 +21,9 @@ The first is now `branch`. The second is `unconfirmed`, unless the map has a lin
 ## What is not shared
 `diff`, `history` and the page use `maps/changes/`. It compares all ways of two maps, and calls a change only what a repeated probe proves.
 A live trace is one flow that no round need have sent, so those rules would leave every changed trace `unconfirmed`. It keeps `api/comparison.py`.
-The monitor knows what its very flow met before, and keeps `monitor/courses.py`. Joining those two was not tried.
+The shared comparison also reads two whole indexes: which links either map lacks, and which probes both rounds sent. A trace would have to be built into a map first.
+The monitor knows what its very flow met before, and keeps `monitor/courses.py`. It asks whether a flow has left a link or stopped arriving, and confirms that with further probes. A trace must name a change from one look.
+Read side by side, those two share only the test of whether a hop is on the listed path, a line in each. So joining them would remove no code, and they were left apart.
 
 ## Test
 `tests/api/test_one_comparison.py` holds the two verdicts together. `test_a_trace_is_compared_with_the_map` expected "as mapped" of a silent hop, and now expects `unconfirmed`.
