@@ -2,7 +2,7 @@
 
 **Found by** a cold round of 600 vantages and 400,000 prefixes (`meridian` 600417), on a network that never changed.
 
-**How it showed.** All targets were done after 40 minutes. One dark prefix was then traced again four times, for 14 minutes each, and the round was cancelled during the fourth. Two more were allowed.
+**How it showed.** The round had sent 98% of its probes after 40 minutes. One dark prefix was traced again four times, for about 14 minutes each, and the round was cancelled during the fourth. Two more were allowed.
 Since the paths of a prefix whose retraces run out are withdrawn, it could also have ended without paths, in a `partial` map.
 
 **Cause.** Its saved rows show a per-packet balancer before the last hop, with branches of several lengths and silent routers. In each retrace, some vantage's second look at a silent end drew another router than before.
