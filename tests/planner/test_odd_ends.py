@@ -272,3 +272,9 @@ def wrong_behind_uneven_branches():
 @bounded("a last hop behind very uneven per-packet branches", 1)
 def test_the_router_before_the_last_hop_is_not_taken_for_it_behind_uneven_branches(most):
     assert wrong_behind_uneven_branches() <= most
+
+
+def test_a_hosts_lost_replies_lead_the_census_no_further_there():
+    drawing = Drawing(loss=0.03).sites("core fork join edge#", 2, 2, [Fate.ANSWERS])
+    network = drawing.link("fork s t join").set("fork", hashed=Hashed.PACKET).network()
+    assert sum(Count(network, seed=seed).probes for seed in range(5)) < 5 * 2_000

@@ -8,7 +8,7 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.probes import Result
 from hopfleet.planner.constants import DISCOVERY_S, LONG_LOOK, REFILL_S
 from hopfleet.planner.probing import Flow
-from hopfleet.topology import trace
+from hopfleet.topology import rules, trace
 from hopfleet.topology.trace import distance
 
 
@@ -21,10 +21,10 @@ class Trace(trace.Trace):
         "is_refused_elsewhere",
         "long_looks",
         "looked_past",
+        "silences",
         "since",
         "sweeps",
         "twin",
-        "unanswered",
     )
 
     flow: Flow
@@ -34,7 +34,7 @@ class Trace(trace.Trace):
         self.since = since  # when it began, or when the last probe left that told more of its end
         self.earlier_flow: int | None = None  # the number of one that is in its loop sooner
         self.awaited = 0  # the hop limit of a probe that drew nothing, not even a late error
-        self.unanswered = 0  # the highest hop limit of a probe that drew nothing
+        self.silences: dict[int, int] = {}  # of the misses, those that drew nothing at all
         self.long_looks = 1  # past the top, once it is finished
         self.looked_past = 0  # a hop, after which a predecessor has taken the long look
         self.twin: Address | None = None  # another vantage's last hop, which may be this one's
@@ -61,7 +61,7 @@ class Trace(trace.Trace):
         if is_new or known != (self.top, not self.refusal):
             self.since = max(self.since, result.time)
         if not result.responder:
-            self.unanswered = max(self.unanswered, hop)
+            self.silences[hop] = self.silences.get(hop, 0) + 1
         if not result.responder and round(result.wait_s, 3) >= DISCOVERY_S:  # saved in 32 bits
             self.awaited = max(self.awaited, hop)
 
@@ -80,6 +80,15 @@ class Trace(trace.Trace):
         self.misses |= {hop: self.misses.get(hop, 0) + 1 for hop in hops}
         self.asked_at, self.sweeps = time, int(bool(hops))
         self.long_looks += len(hops) >= LONG_LOOK
+
+    @property
+    def unanswered(self) -> int:
+        """The highest hop limit of a probe that drew nothing."""
+        return max(self.silences, default=0)
+
+    def is_often_silent(self, hop: int) -> bool:
+        """More often than lost replies explain."""
+        return bool(rules.is_limited(self.silences.get(hop, 0), self.misses.get(hop, 0)))
 
     @property
     def gap(self) -> int:

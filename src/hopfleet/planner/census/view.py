@@ -10,7 +10,7 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
-from itertools import pairwise
+from itertools import pairwise, takewhile
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Ending
@@ -376,7 +376,8 @@ class View:
             return constants.LONGEST_PATH
         further = [further for further, _ in self._record_at_top(trace).onward]
         if self._is_fickle:  # a longer branch may have met silent routers so far
-            further += 1, min(trace.unanswered + 1 - trace.top, constants.LONG_LOOK)
+            hops = range(trace.top + 1, trace.top + 1 + constants.SHORT_LOOK)
+            further.append(1 + len(list(takewhile(trace.is_often_silent, hops))))
         return max(distance(trace.arrival) - 1, trace.top + max(further, default=0))
 
     def _is_on_rare_branch(self, record: RouterRecord) -> bool:
