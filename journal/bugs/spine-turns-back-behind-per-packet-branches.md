@@ -26,14 +26,15 @@ Listing all of a router's rival addresses mended 2 of them.
 
 On the drawing, such a path reads `x join|s t join|k edge`. Each address does answer at its hop, and only the silent router is lacking. At both of its distances about half the probes are answered, by the other branch.
 That it exists follows from the distances: no router is at its furthest just before `k`'s furthest hop, and a flow has met a silence just before its nearer one.
-The hop before `k` is therefore `unknown`. No repeated flow could prove that silence, so it is not listed as one.
+No repeated flow could prove that silence, so four ways of showing it as `unknown` were tried.
 
 | variant | right paths that were spoiled, on generated maps with 3% per-packet balancers |
 |---|---|
 | list the longest way, with `unknown` in its hole | 10 of 4,800 became wrong, and lost their earlier branches |
 | keep the path, and add the rest of the longest way | 34 of 19,200 became wrong |
 | only mark the hop, if any nearer hop of `k` follows a silence | 38 of 24,000 became `unknown` |
-| only mark it, if each does (kept) | 2 of 14,400 became `unknown` |
+| only mark it, if each does | 2 of 14,400 became `unknown` |
 
-On three drawings of that kind, with three seeds each, 147 of 162 paths have the `unknown` hop, 4 are right and 11 are still wrong.
-`test_a_path_that_lacks_such_a_router_has_an_unknown_hop` in `tests/maps/test_per_packet.py` shows it. Listing the silence is still expected to fail.
+The last gave the `unknown` hop to 147 of 162 paths on drawings of that kind. It was commit 4289209a, and was undone.
+An independent test put the silent router on the longer branch instead. All 32 paths had been right, and all then had an `unknown` in the place of the router where the branches join, which had answered there.
+Unless that router was also sampled at its furthest hop, the two networks give the same distances. Telling them apart takes probes at every hop of the longest way, which the planner does not send.

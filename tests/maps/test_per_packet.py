@@ -74,11 +74,3 @@ def test_a_silent_router_after_branches_of_two_lengths_is_listed(tmp_path):
     drawing = Drawing().sites("core x join quiet k edge#", 2, 3).link("x s t join")
     drawing.set("quiet", silent=True).set("x", hashed=Hashed.PACKET)
     assert play(drawing, tmp_path).score.paths.accuracy.share > 0.95
-
-
-@pytest.mark.parametrize("seed", range(2))
-def test_a_path_that_lacks_such_a_router_has_an_unknown_hop(tmp_path, seed):
-    drawing = Drawing(seed=seed).sites("core x join quiet k edge#", 2, 3).link("x s t join")
-    drawing.set("quiet", silent=True).set("x", hashed=Hashed.PACKET)
-    paths = play(drawing, tmp_path, seed).score.paths
-    assert paths.accuracy.part + paths.unknown == paths.accuracy.whole

@@ -27,7 +27,6 @@ typedef struct {
     X(stand_ins, address, 0) X(stand_ins, shown, 0)                                                \
     X(replies, key, 32) X(replies, address, 0) X(replies, flow, 0)                                 \
     X(misses, key, 32) X(dead_ends, key, 32) X(overshoots, key, 32) X(links, near, 0)              \
-    X(links, far, 0) X(links, gap, 0)                                                              \
     X(faces, key, 32) X(faces, face, 0) X(merges, key, 32) X(merges, other, 0)                     \
     X(identities, identity, 0) X(entrances, least_gap, 0) X(nodes, node, 0) X(nodes, has_faces, 0) \
     X(arcs, key, 36) X(bundles, key, 32) X(ways_in, key, 32)                                       \

@@ -64,7 +64,7 @@ static Path path_of(const Pair *p, bool is_published) {
     Cells spine;
     walk(p, &spine);
     Graph graph = widen(p, &spine);
-    return uncovered(p, &spine, infer(p, &spine, &graph, is_published), is_published);
+    return infer(p, &spine, &graph, is_published);
 }
 
 static void write_path(const Pair *p, const Call *call) {

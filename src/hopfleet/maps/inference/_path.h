@@ -223,19 +223,6 @@ static Path infer(const Pair *p, const Cells *spine, const Graph *graph, bool is
     return is_complete(&rebuilt.cells) ? rebuilt : path;
 }
 
-/* Shows a covered silence as unknown, since no flow can be repeated there to prove it. Drains do
-   not ask this: they still count the router that answers at that hop. */
-static Path uncovered(const Pair *p, const Cells *spine, Path path, bool is_published) {
-    Cells trace = {.length = 0};
-    if (!has_scatter(p) || follow_trace(p, &trace, is_published)) return path;
-    Columns doubted = covered(p, spine, &path.cells, sightings_in(&path.cells, path.branches));
-    ANSWERING(column, &path.cells)
-        if (doubted & just(column)) path.cells.at[column] = UNKNOWN;
-    KEEP(met, path.branches, !(doubted & just(HIGH(met))));
-    path.measured &= ~doubted;
-    return path;
-}
-
 /* What an inferred address rests on: the key of the nearest scope in which flows met it, and their
    number. The scopes are other trees, its tree and its prefix. */
 static Id support_of(const Pair *p, Id address) {
