@@ -14,6 +14,7 @@ A `link_down` is retired too, once a map has nothing in or around its witnesses'
 The witnesses alone would not do: they are a sample, and removing just their prefixes would resolve an alert in mid-outage. So the event now has `asns`.
 Where it cannot name them (over 32, a job without ASes, an earlier release's event) and its witnesses are not all its prefixes, it keeps counting.
 The same mistake was in the rule for outages, whose witnesses are a sample of the vantages too. One now counts while it may hold for a vantage that it does not name.
+An independent test of this fix found that a link still counted after its only vantage had left a fleet of two. Its event now has `of_vantages` too.
 
 ## Test
 `test_a_failed_link_counts_until_all_of_its_targets_have_left` and `test_an_outage_counts_while_it_may_hold_for_vantages_that_it_does_not_name` in `tests/monitor/test_stand_ins.py`.

@@ -14,6 +14,7 @@ from hopfleet.coordinator.events import mount_events
 from hopfleet.coordinator.state import State, as_record
 from hopfleet.coordinator.status import _unmapped, _unwatched
 from hopfleet.core.events import Kind
+from hopfleet.maps.manifest import Missing
 from hopfleet.net import Role, Server, Unavailable
 from tests.coordinator.test_recovery import manifest, probing, rounds
 from tests.store.conftest import cluster  # noqa: F401
@@ -94,9 +95,10 @@ def test_the_status_says_when_nothing_monitors():
     assert not problem(5) and not problem(200, paused=True)
 
 
-def test_the_status_names_an_agent_that_is_back_but_in_no_map():
+@pytest.mark.parametrize("why", ["no_probes", "no_reply"])
+def test_the_status_names_an_agent_that_is_back_but_in_no_map(why):
     def problem(alive, silent_s=0.5):
-        state = State().published(manifest(1, absent=["v2"]))
+        state = State().published(replace(manifest(1), missing=Missing({}, {"v2": why})))
         return _unmapped(state, [calls.ShardReport(None, [], 0.5, silent_s)], alive)
 
     assert problem({"v1", "v2"}).endswith("missed the last round: v2")

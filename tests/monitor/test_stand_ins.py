@@ -100,6 +100,16 @@ def test_a_failed_link_counts_until_all_of_its_targets_have_left(
     assert bool(watch.monitor.retired) == has_all_left
 
 
+def test_a_failed_link_counts_until_its_only_vantage_has_left(tmp_path):
+    drawing = Drawing(2).sites("core e# last#", 2, 2).widen("up1 core", 2)
+    (watch := (scene := Scene(drawing, tmp_path / "a")).watch()).change(scene.fail("up1 core"))
+    (event,) = watch.run(60)
+    job = dataclasses.replace(scene.job, vantages=scene.job.vantages[:1])
+    assert not has_left_the_job(Chart(scene.job, scene.map).baseline, event)
+    later = simulate(scene.network, job, tmp_path / "second").map_dir
+    assert has_left_the_job(Chart(job, later).baseline, event)
+
+
 def test_an_outage_counts_while_it_may_hold_for_vantages_that_it_does_not_name(tmp_path):
     scene = Scene(two_origins(), tmp_path, watched=((2, 0),))
     (event,) = cutting_off(scene.watch(), {2}).run(130)

@@ -185,7 +185,8 @@ def _unmapped(state: State, reports: Sequence[calls.ShardReport], alive: set[str
     last = state.manifest
     if not (last and last.is_baseline and any(each.unwatched_s for each in reports)):
         return None
-    absent = {name for name, why in last.missing.vantages.items() if why == "no_probes"}
+    reasons = last.missing.vantages
+    absent = {name for name in reasons if reasons[name] in ("no_probes", "no_reply")}
     if not (names := sorted(absent & alive)):
         return None
     return f"nothing monitors the paths of agents that missed the last round: {_some(names)}"

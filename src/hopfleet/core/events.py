@@ -66,7 +66,7 @@ class Event(msgspec.Struct, frozen=True, kw_only=True):
     paths: int = 0
     vantages: int = 0
     prefixes: int = 0
-    of_vantages: int = 0  # of an outage: how many the fleet had
+    of_vantages: int = 0  # of an outage or a link: how many the fleet had
     example: Example | None = None
     witnesses: tuple[Witness, ...] = ()
     rtt_before_ms: float | None = None
