@@ -14,6 +14,7 @@ The warm round of seed 83010 has a false link across a gap, between two addresse
 ## Fix
 - No proof counts a reply from an address that its flow has met two or more hops nearer, outdated rows included. Prefixes that loop, and addresses that stand for two hops, are excepted.
   So is the prefix's own last hop: an independent test found that the rule had cost the true link into one that is passed twice, four hops apart.
+  A reply in place of routers that forward expired packets is no meeting, as `test_routers_in_a_row_forward_expired_packets` showed.
 - When a second look at a silence draws a router's reply and the prefix is not traced again, that reply is itself asked for again an outage later. One from the distance at which the vantage knows that router is spared.
 
 Sparing second looks only toward prefixes that loop had been tried, and left that hop as it was.

@@ -53,8 +53,9 @@ class Turns:
 
 
 def _comebacks(heard: Answers) -> Array:
-    """The rows of replies from an address that their flow has met before, a turn or more nearer."""
-    rows = np.flatnonzero(heard.responder >= 0)
+    """The rows of replies from an address that their flow has met before, a turn or more nearer.
+    It has not, where it answered for routers that forward expired packets."""
+    rows = np.flatnonzero((heard.responder >= 0) & ~heard.expired)
     meeting = hashed(heard.flow[rows], heard.responder[rows])
     order = np.lexsort((heard.id[rows], meeting))
     rows, starts = rows[order], run_starts(meeting[order])
