@@ -139,6 +139,16 @@ def _taken(
         )
         unclear = unclear[link[unclear] == NONE]
 
+    # Where no flow has told, the pair's others do if they have all met one node the hop before.
+    entered = ix.pair_key(tree, address)
+    if len(unclear := unclear[~np.isin(entered[unclear], entered[link != NONE])]):
+        starts, node = run_starts(key), index.nodes.node[address]
+        starts = starts[np.minimum.reduceat(node, starts) == np.maximum.reduceat(node, starts)]
+        before = find(key[starts], key[unclear] - (1 << 8))
+        rows, near = unclear[before != NONE], address[starts[before[before != NONE]]]
+        arc = arcs_between(index, near, address[rows], np.array(0))
+        link[rows] = find(index.bundles.key, ix.pair_key(arc, address[rows]))
+
     once = order[run_starts(probe)]  # of a probe that was repeated
     once = once[link[once] != NONE]
     return counted(ix.pair_key(tree, link)[once], np.ones_like(once))
