@@ -4,15 +4,17 @@ A walk proves only the links that its tree needs, and not each way into a router
 Only saved results are read, as the builder reads them, so a successor finds the same pairs.
 """
 
+from collections import defaultdict
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from hopfleet.core.addresses import is_identity
+from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.findings import Purpose
 from hopfleet.core.probes import Result
 from hopfleet.core.tasks import Group
-from hopfleet.maps.arrays import to_numpy
+from hopfleet.maps.arrays import first_rows, hashed, to_numpy
 from hopfleet.maps.building.hops import answers_of
 from hopfleet.maps.hops import flow_hashes
 from hopfleet.maps.sightings import link_of, proved, sight
@@ -31,6 +33,9 @@ class LackingProofs:
         self._replies, self._unread = hops[:0], 0
         self._lacking: dict[Pair, Sent] = {}  # with a probe that the far end has answered
         self._tried: set[Pair] = set()
+        # Who has answered which probe, by vantage and hop: its last own one, and the next.
+        self._exits = defaultdict[tuple[int, int], dict[Address, Sent]](dict)
+        self._unasked: set[Pair] = set()  # whose flow has yet to meet the near end
         self._reading = Group(tracer.tasks)
         self.read(hops)
 
@@ -48,9 +53,25 @@ class LackingProofs:
         self._start_reading()
         await self._reading.finish()
         lacking, self._lacking = self._lacking, {}
+        exits = {k: v for k, v in self._lacking_exits().items() if self._is_open(k)}
+        self._unasked.update(exits.keys() - lacking.keys())
+        lacking = exits | lacking
         await self._tracer.tasks.each(
             lacking.items(), self._prove, min(len(lacking), PAIRS_AT_ONCE)
         )
+
+    def _lacking_exits(self) -> dict[Pair, Sent]:
+        """All of a vantage's flows pass its own routers. So any reply from right behind those shows
+        a link, though its flow was not asked there, and a search among many may have missed it."""
+        fars, lacking = self._proving.links.fars, dict[Pair, Sent]()
+        for (vantage, hop), answered in self._exits.items():
+            nears = self._exits.get((vantage, hop - 1), {})
+            for near in nears if len(nears) == 1 else ():
+                if len(fars.get(near, ())) > constants.PAIRINGS:
+                    lacking |= {
+                        (near, far, 0): sent for far, sent in answered.items() if far != near
+                    }
+        return lacking
 
     def _start_reading(self) -> None:
         replies = self._replies
@@ -65,9 +86,15 @@ class LackingProofs:
         named = addresses.ids(
             each if is_identity(each) else None for each in responders.dictionary.to_pylist()
         )
-        seen, _ = sight(
-            answers_of(replies, named[to_numpy(responders.indices)], flow_hashes(replies))
+        heard = answers_of(replies, named[to_numpy(responders.indices)], flow_hashes(replies))
+        rows = np.flatnonzero(
+            np.isin(heard.hop - constants.OWN_HOPS, (0, 1)) & (heard.responder >= 0)
         )
+        rows = rows[first_rows(hashed(heard.vantage[rows], heard.hop[rows], heard.responder[rows]))]
+        for sent in sent_in(replies.take(rows)):
+            assert sent.responder
+            self._exits[sent.vantage, sent.hop_limit][sent.responder] = sent
+        seen, _ = sight(heard)
         is_open = ~(np.isin(seen.key, proved(seen)) | seen.scrambled) & (link_of(seen.key)[2] == 0)
         rows = to_numpy(replies["id"]).searchsorted(seen.latest[is_open])
         columns = (each.tolist() for each in (*link_of(seen.key[is_open]), rows))
@@ -101,6 +128,8 @@ class LackingProofs:
         sent = sent._replace(purpose=Purpose.SAMPLE)
         ends = sent._replace(hop_limit=sent.hop_limit - 1, responder=near), sent
         flow = sent._replace(purpose=Purpose.LINK).again()
+        if pair in self._unasked:  # the builder counts a proof's repeats of a first reply
+            await self._meet_again(ends[0]._replace(purpose=Purpose.LINK))
         for result in await tracer.tasks.gather(map(self._meet_again, ends)):
             if not result:
                 return
