@@ -12,6 +12,7 @@ from hopfleet.planner.model.graph import Interface, Node, key_of
 from hopfleet.planner.model.tree import Tree
 from hopfleet.planner.probing import Flow, Unsent
 from hopfleet.planner.tracing.tracer import Lead, Tracer
+from hopfleet.topology.rules import flows_needed
 
 FIRST_LEADS = 8  # at once after one router, and more for each that brings no others
 
@@ -106,8 +107,31 @@ async def _branch_out(tracer: Tracer, far: Interface, flow: Flow, hop: int) -> i
     ]
     met = await tracer.tasks.gather(_look(tracer, each, hop, far) for each in siblings)
     if not far.after:
-        await _link(tracer, flow, hop)
+        after = await _router_at(tracer, flow, hop + 1)
+        is_new = after and not after.before
+        if await _link(tracer, flow, hop) and is_new and far not in met:
+            await _widen(tracer, far, flow, hop)
     return len({each for each in met if each and not each.before})
+
+
+async def _widen(tracer: Tracer, at: Interface, flow: Flow, hop: int) -> None:
+    """No search passes a router that other flows miss. Those to the same address may find its
+    other next hops, since many balancers hash only addresses."""
+    sent = 1
+    while (wanted := min(flows_needed(len(at.after)), constants.MOST_NEXT_HOPS)) > sent:
+        fars = [far for far, _ in at.after]
+        if not all(tracer.may_search(each.address) for each in (at, *fars)):
+            return
+        numbers, sent = range(sent, wanted), wanted
+        flows = [replace(flow, number=flow.number ^ n, results={}, drawn=None) for n in numbers]
+        met = await tracer.tasks.gather(_look(tracer, each, hop + 1, fars[0]) for each in flows)
+        new = {far: each for far, each in zip(met, flows, strict=True) if far and not far.before}
+        await tracer.tasks.gather(_link_if_sent(tracer, each, hop) for each in new.values())
+
+
+async def _link_if_sent(tracer: Tracer, flow: Flow, hop: int) -> None:
+    with suppress(Unsent):
+        await _link(tracer, flow, hop)
 
 
 async def _look(tracer: Tracer, flow: Flow, hop: int, like: Interface) -> Interface | None:
