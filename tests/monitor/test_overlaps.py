@@ -14,6 +14,7 @@ from hopfleet.monitor.links import Links
 from hopfleet.monitor.locating import is_merely_mute
 from hopfleet.monitor.monitor import Chart
 from tests.monitor.scenes import FOR_GOOD_S, Scene, backbone, next_round
+from tests.support.known import known_issue
 
 
 def two_spares(fates=(Fate.ANSWERS, Fate.DARK)):
@@ -182,3 +183,20 @@ def test_hops_that_the_map_lacks_make_no_reroute_of_a_failed_link(unknown, tmp_p
     scene.network.routers["silent"] = 0
     (watch := scene.watch()).change(scene.fail("A B"))
     assert scene.told(watch.run(150)) == ["link_down A B"]
+
+
+@known_issue("Two links that change within a minute")
+def test_a_parallel_link_fails_as_one_returns_that_no_map_has_had_beside_it(tmp_path):
+    scene = Scene(backbone().widen("A B", 3), tmp_path / "first", down="A B")
+    first, second = scene.link("A B"), scene.link("A B") + 1
+    (watch := scene.watch()).change(Change(Kind.LINK_DOWN, first))
+    watch.change(Change(Kind.LINK_DOWN, second))
+    watch.run(60)
+    watch.change(Change(Kind.LINK_UP, first))
+    next_round(watch, tmp_path)
+    watch.run(130)
+    watch.change(Change(Kind.LINK_DOWN, second + 1))
+    watch.run(60)
+    watch.change(Change(Kind.LINK_DOWN, first))
+    watch.change(Change(Kind.LINK_UP, second))
+    assert sorted(each.kind for each in watch.run(130)) == ["link_down", "link_up"]
