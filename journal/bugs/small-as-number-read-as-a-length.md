@@ -20,3 +20,5 @@ The last three in `tests/inputs/test_stray_cells.py`.
 
 ## Cost
 A list with `2001:db8::7 48` must now say `/48`.
+
+An independent test of the fixes then found the misreading again where a remark began with a digit, as a date does. The whole next word must now be an origin.

@@ -56,7 +56,9 @@ def test_nor_is_it_in_an_inventory(saved):
     assert [router.name for router in read_inventory(path)] == ["core"]
 
 
-@pytest.mark.parametrize("line", [f"{HOST} 42", f"{HOST},7", f"{HOST}\t109\tresolver"])
+@pytest.mark.parametrize(
+    "line", [f"{HOST} 42", f"{HOST},7", f"{HOST}\t109\tresolver", f"{HOST} 42 2026-11-02 added"]
+)
 def test_a_small_number_after_a_host_may_be_its_origin(saved, line):
     with pytest.raises(InputError, match=r"line 2: .* may be a length or an AS number"):
         read_targets(saved(f"3fff:1::53 64501\n{line}\n"))

@@ -40,6 +40,7 @@ _BGPDUMP = ("TABLE_DUMP", "BGP4MP")
 _COMMENT = re.compile(r'[\s"]*[#;]')
 _WORD = re.compile(r'[^\s,;|"]+')
 _LENGTH = re.compile(r"/?(\d+)(\.0*)?")  # a data frame saves 48 as 48.0
+_ORIGIN = re.compile(r"(as)?\d[\d_]*(\.0*)?", re.IGNORECASE)
 _PREFIX = re.compile(r":[0-9a-f]*:[0-9a-f]*/\d", re.IGNORECASE)
 _STRAY_LENGTH = re.compile(r"(?<![\w/])(/|(prefix ?len|len|length|mask)\b)[ :=]*\d{1,3}\b", re.I)
 _MASK = re.compile(
@@ -259,7 +260,7 @@ def _list_cells(prefix: str, *rest: str) -> tuple[str, str, str, str]:
         raise ValueError("this is a range; write it as prefixes")
     if "/" not in prefix and (length := _LENGTH.fullmatch(rest[0])) and int(length[1]) <= 128:
         _check_remarks(f"{prefix}/{int(length[1])}", rest)
-        has_origin = len(rest) > 1 and rest[1].upper().removeprefix("AS")[:1].isdecimal()
+        has_origin = len(rest) > 1 and _ORIGIN.fullmatch(rest[1])
         if not has_origin and rest[0][0] != "/" and _has_host_bits(prefix, int(length[1])):
             raise ValueError(
                 f"{quote(rest[0])} may be a length or an AS number; write /{length[1]} "
