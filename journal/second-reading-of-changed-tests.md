@@ -168,3 +168,22 @@ These verdicts are model-labelled, by a model that wrote none of the changes. It
 
 Nine new tests were run on the source of ece88890, and six fail† there. The three that pass came with 6eadfeb7, and no bug's entry names them as its test.
 The new known issues describe what is wrong and have expected failures. No promise became weaker.
+
+## From 9883eb43 to b5441889
+
+These verdicts are model-labelled, by a model that wrote none of the changes. It read every changed and new test.
+† marks a single run, on 682a808c or earlier. No test of real processes was run. The audit, the fault checkers, `bench/` and `.ci/` did not change.
+
+| where | change | verdict |
+|---|---|---|
+| `docs/tasks/incident.md`, the history (60edc29f) | `rerouted` may be followed by anything | **Weaker:** a false change of the round trip would pass. Its author saw a true one, from 39 to 15 ms, on starved cores |
+| `planner/test_rerouting.py`, every check finds a change (ae83e211) | All paths had to be right. Those of the vantage that keeps moving must now be `unknown` | **Weaker:** 75%† are right. It follows [a fix](bugs/retraces-ran-out.md), and the other paths are pinned exactly |
+| `budget/test_guesses.py`, hubs (d3d36ea9, read before it was merged) | Over 300 requests in 55 s, for 45 | **Weaker** as to pace, for all six hubs. Its author counted 282 to 322 in 45 s at the half-listed one. Overruns are watched for longer |
+| `maps/test_per_packet.py`, `inputs/test_stray_cells.py` | A new test and two new cases went again (dcff0b1c, 0b0a2b32) | They went with the changes that were undone. Nothing that 9883eb43 tested is lost |
+| `budget/test_gateways.py`, `maps/test_{changed_pairs,links}.py`, `shard/test_discovery.py`, `store/test_quorum.py` | Six expected failures now pass† | Their inputs and assertions are kept. The first two files have harder cases as new expected failures |
+| `planner/test_odd_ends.py`, a very rare branch | No wrong end on 40 seeds, for three on 4 | Stricter, and it passes† |
+| the emulator (646443a4) | A change ends the transient of its link or class | It follows [a fix](bugs/emulated-link-stayed-down-after-its-return.md). No drawn network was edited |
+| all others | | New tests and imports |
+
+Of the new tests up to dd1bf412, 52 were run on the source of 9883eb43, and 50 fail† there in at least one case, some perhaps only for a missing name.
+Of the other two, one fails† just before its fix (8d11a078), and one guards input that was already read rightly. No new test was found that asserts nothing.
