@@ -18,3 +18,5 @@ Still open, and not attempted: a monitor that starts over two minutes after the 
 
 ## Cost
 After such a stall, the new map is watched up to about two minutes later.
+
+An independent test of this fix found that a round which starts after such a pause drops the last look too. Only the old monitor knows that it is owed. That is still open.
