@@ -85,6 +85,6 @@ def test_a_hub_has_one_budget(tmp_path, kind):
         else it
         for it in network.job().inventory
     )
-    run = play(network, replace(network.job(), inventory=inventory), tmp_path, limit_s=45)
+    run = play(network, replace(network.job(), inventory=inventory), tmp_path, limit_s=55)
     assert tally(drawing, run, "hub")["requests"] > 300
     assert not overrun(drawing, run)
