@@ -178,7 +178,7 @@ These verdicts are model-labelled, by a model that wrote none of the changes. It
 |---|---|---|
 | `docs/tasks/incident.md`, the history (60edc29f) | `rerouted` may be followed by anything | **Weaker:** a false change of the round trip would pass. Its author saw a true one, from 39 to 15 ms, on starved cores |
 | `planner/test_rerouting.py`, every check finds a change (ae83e211) | All paths had to be right. Those of the vantage that keeps moving must now be `unknown` | **Weaker:** 75%† are right. It follows [a fix](bugs/retraces-ran-out.md), and the other paths are pinned exactly |
-| `budget/test_guesses.py`, hubs (d3d36ea9, read before it was merged) | Over 300 requests in 55 s, for 45 | **Weaker** as to pace, for all six hubs. Its author counted 282 to 322 in 45 s at the half-listed one. Overruns are watched for longer |
+| `budget/test_guesses.py`, hubs (1aab6fb8, read before it was merged) | Over 300 requests in 55 s, for 45 | **Weaker** as to pace, for all six hubs. Its author counted 282 to 322 in 45 s at the half-listed one. Overruns are watched for longer |
 | `maps/test_per_packet.py`, `inputs/test_stray_cells.py` | A new test and two new cases went again (dcff0b1c, 0b0a2b32) | They went with the changes that were undone. Nothing that 9883eb43 tested is lost |
 | `budget/test_gateways.py`, `maps/test_{changed_pairs,links}.py`, `shard/test_discovery.py`, `store/test_quorum.py` | Six expected failures now pass† | Their inputs and assertions are kept. The first two files have harder cases as new expected failures |
 | `planner/test_odd_ends.py`, a very rare branch | No wrong end on 40 seeds, for three on 4 | Stricter, and it passes† |
