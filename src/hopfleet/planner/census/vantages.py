@@ -21,6 +21,7 @@ class _Record:
     check: Task[bool] | None = None
     nearest: tuple[int, Address] | None = None  # the hop and router that answered the last check
     answering: set[int] = field(default_factory=set)  # the hops that have answered any check
+    guesses: int = 0  # at another hop that answers
     flow: Flow | None = None  # for checks; one that draws no reply may end before any router
     strikes: int = 0
 
@@ -102,7 +103,11 @@ class Vantages:
         if record.nearest and prober.heat(record.nearest[1]) > constants.SPARED_HEAT:
             # All would wait in its queue.
             others = sorted(hop for hop in record.answering if hop != first)
-            first = self._random.choice(others) if others else first + 1
+            if others:
+                first = self._random.choice(others)
+            else:  # not the same one each time, since it may be silent
+                first += 1 + record.guesses % constants.HOPS_AT_ONCE
+                record.guesses += 1
         for hops in [first], range(1, 2 * constants.HOPS_AT_ONCE):
             nearest = record.nearest or (0, None)
             asked = [
