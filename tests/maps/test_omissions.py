@@ -42,7 +42,7 @@ def test_a_cancel_withdraws_what_was_due_to_be_traced_again(tmp_path):
     for table, prefix in ("outdated", 0), ("outdated", 2), ("retraced", 2):
         sketch.add(table, prefix, 1)
     map_ = sketch.build(tmp_path, cancelled=True)
-    assert map_.manifest.missing == Missing({"cancelled": 2})
+    assert map_.manifest.missing == Missing({"unstable": 1, "cancelled": 1})
     assert [path_of(map_, 0, prefix) for prefix in (0, 2)] == ["?", "1! 2!"]
 
 

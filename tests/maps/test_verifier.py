@@ -4,8 +4,10 @@ import pyarrow.parquet as pq
 import pytest
 
 from hopfleet.core.findings import Ending
+from hopfleet.maps import render
+from hopfleet.maps.explain import detailed_route
 from hopfleet.topology.ends import Basis
-from tests.support.maps import Sketch, path_of
+from tests.support.maps import Sketch, ip, path_of, prefix
 
 
 @pytest.mark.parametrize(
@@ -27,3 +29,32 @@ def test_no_path_begins_with_a_silence_where_a_lossy_router_has_answered(tmp_pat
     for second in [2] + [None] * lost:
         sketch.probe(0, 1, [None, second, 3])
     assert path_of(sketch.build(tmp_path), 0, 0) == path
+
+
+def ends_of(map_dir):
+    columns = ["reason", "last_hop", "candidates"]
+    rows = pq.read_table(map_dir / "destinations.parquet", columns=columns).to_pylist()
+    return [tuple(row.values()) for row in rows]
+
+
+@pytest.mark.parametrize("cancelled", [False, True])
+def test_an_end_whose_doubt_was_never_resolved_is_unstable(tmp_path, cancelled):
+    sketch = Sketch(2)
+    for each in range(2):
+        sketch.route(0, each, [1, 2, 3], time=1.7e9)
+        sketch.add("outdated", each, 5)
+    sketch.add("retraced", 0, 4)
+    sketch.add("retraced", 1, 5)
+    map_ = sketch.build(tmp_path, cancelled=cancelled)
+    assert ends_of(tmp_path) == [("unstable", None, [ip(3)]), (None, ip(3), [])]
+    first, *_, basis, _ = render.detailed_route(detailed_route(map_, "v0", prefix(0)), False)
+    assert first.endswith("unfinished, its route or its answers would not hold still")
+    assert basis.startswith("basis: unstable") and basis.endswith(ip(3))
+
+
+def test_a_loop_that_reads_in_two_ways_is_ambiguous_and_no_outage(tmp_path):
+    sketch = Sketch(2, vantages=1)
+    sketch.route(0, 0, [1, 2, 3])
+    sketch.add("ends", 1, Ending.INCONCLUSIVE, 0, 0, 0, None, Basis.AMBIGUOUS, 5, 6)
+    assert not sketch.build(tmp_path).manifest.partial
+    assert ends_of(tmp_path)[1] == ("ambiguous", None, [ip(5), ip(6)])

@@ -44,6 +44,8 @@ class Ending(IntEnum):
     NO_VANTAGE = 8
     INCONCLUSIVE = 9
     ABANDONED = 10
+    UNSTABLE = 11  # only the builder gives these two
+    AMBIGUOUS = 12
 
 
 class LimitKind(IntEnum):
@@ -130,6 +132,7 @@ SCHEMAS: dict[str, pa.Schema] = {
     # Its hosts say Time Exceeded to a probe that reaches them with a hop limit of 1.
     "expiring": _schema(prefix=_U32),
     # Its route changed in mid-round, so results up to this `id` say nothing of its path.
+    # Until `retraced` has that id or a later one, this is an open doubt about its end too.
     "outdated": _schema(prefix=_U32, id=pa.int64()),
     # The same for the results of one vantage, whose path is then taken back and walked again.
     "rerouted": _schema(prefix=_U32, vantage=_U16, id=pa.int64()),

@@ -31,7 +31,7 @@ def graded(index: ix.Index) -> ix.Bases:
     basis = np.where((saved.basis == Basis.SINGLE) & is_agreed, Basis.AGREED, saved.basis)
     rival = _rivals(index)
     is_disputed = (basis <= Basis.AGREED) & (rival != NONE)
-    stands = (last != NONE) | (basis == Basis.AMBIGUOUS)
+    stands = (last != NONE) | np.isin(prefixes.ending, (Ending.AMBIGUOUS, Ending.UNSTABLE))
     columns = (
         np.where(is_disputed, Basis.DISPUTED, basis).astype(np.int8),
         np.where(is_disputed, prefixes.last_hop, saved.likelier),

@@ -15,13 +15,13 @@ from hopfleet.core.findings import Ending, Findings
 from hopfleet.core.job import Job
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, gather, strings
-from hopfleet.maps.bases import graded
 from hopfleet.maps.building import compact, spines
 from hopfleet.maps.building.branching.learning import with_branches
 from hopfleet.maps.building.common_sources import CommonSources
 from hopfleet.maps.building.compact import AddressBook
 from hopfleet.maps.building.delays import LateSenders, find_delays
 from hopfleet.maps.building.displacements import newcomers, redealt, unbalanced, without_displaced
+from hopfleet.maps.building.ends import verified_ends, verify_trees
 from hopfleet.maps.building.estimate import estimate
 from hopfleet.maps.building.hops import Tally, find_witnesses, write_hops
 from hopfleet.maps.building.links import judge, lasted_gaps, noted_links, unsettled_gaps
@@ -37,7 +37,7 @@ from hopfleet.maps.building.selection import Selection
 from hopfleet.maps.building.shortfalls import withdraw_short_ends
 from hopfleet.maps.building.spill import Spill
 from hopfleet.maps.building.targets import withdraw_proxied_arrivals, withdraw_replies_past_targets
-from hopfleet.maps.building.verifier import lossy_starts, verified_links, verify_ends, verify_trees
+from hopfleet.maps.building.verifier import lossy_starts, verified_links
 from hopfleet.maps.building.watching import with_traces
 from hopfleet.maps.checksums import write_checksums
 from hopfleet.maps.course import course_of
@@ -111,9 +111,8 @@ def build(
         if cancelled:
             withdraw_lifted_blocks(bare.prefixes, job)
         is_timed = bool(np.isfinite(seconds).any())  # or an earlier release's, with other proofs
-        verify_ends(bare, found, is_timed=is_timed, cancelled=cancelled)
+        bare = verified_ends(bare, found, is_timed=is_timed, cancelled=cancelled)
         is_restless = is_timed and verify_trees(bare.prefixes, found)
-        bare = replace(bare, bases=graded(bare))
         proofs = tally.proofs if is_timed else np.append(tally.proofs, noted)
         links = verified_links(bare.links, proofs)
         pa.default_memory_pool().release_unused()

@@ -41,5 +41,5 @@ def is_traced(ending: Array) -> Array:
 
 def tracing_vantage(prefixes: Prefixes) -> Array:
     """The vantage of each prefix's last hop. An `ends` row names one even if none probed."""
-    untraced = Ending.BLOCKED, Ending.NO_VANTAGE, Ending.INCONCLUSIVE, Ending.ABANDONED
-    return np.where(np.isin(prefixes.ending, untraced), NONE, prefixes.vantage)
+    is_untraced = (prefixes.ending >= Ending.BLOCKED) & (prefixes.ending != NO_ENDING)
+    return np.where(is_untraced, NONE, prefixes.vantage)

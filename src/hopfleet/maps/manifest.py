@@ -40,7 +40,7 @@ class Missing(msgspec.Struct, frozen=True):
     @property
     def by_outage(self) -> bool:
         """Whether it is the fleet's doing or its uplinks', so that another round may have it."""
-        return bool(self.vantages or self.targets.keys() - {"blocked", "hop_limit"})
+        return bool(self.vantages or self.targets.keys() - {"blocked", "hop_limit", "ambiguous"})
 
     def __str__(self) -> str:
         vantages = Counter(self.vantages.values())

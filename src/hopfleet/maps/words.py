@@ -18,6 +18,8 @@ ENDINGS = {
     "no_vantage": "no agent was alive",
     "inconclusive": "its answers disagreed, or its agents were lost",
     "abandoned": "the planner kept failing on it, or used up its probes",
+    "unstable": "its route or its answers would not hold still",
+    "ambiguous": "the packets fit two last hops",
     "cancelled": "the round was cancelled before its turn",
     "no_result": "the round ended before its turn",
     "withdrawn": "no target covers it",
@@ -29,6 +31,7 @@ BASES = {
     "likely": "two readings fit, and the signs favour the first",
     "disputed": "other vantages end elsewhere, and may have got further",
     "ambiguous": "two readings fit, and nothing favours either",
+    "unstable": "its path ended here only for a while, or was still in doubt",
 }
 # Destination Unreachable, by code (RFC 4443, 3.1).
 UNREACHABLE = {

@@ -33,6 +33,7 @@ class Basis(IntEnum):
     LIKELY = 3  # the signs favour it, but the packets fit a second reading
     AMBIGUOUS = 4  # nothing favours either reading, so neither is the last hop
     DISPUTED = 5  # other vantages end elsewhere, and nothing shows who got further
+    UNSTABLE = 6  # its answers would not hold still, so no router is the last hop
 
 
 class End(NamedTuple):

@@ -54,7 +54,7 @@ function drawRoute(route) {
     html("div", { class: "legend" }, Object.keys(MEANINGS).map(key), key("likely")),
     route.as_path.length > 0 && html("p", { class: "note as-path" }, "AS path:", route.as_path.map((asn) => [" ", asLink(asn)])),
     route.candidates?.length > 0 &&
-      note(`The packets fit two readings: the last hop is ${route.candidates.join(" or ")}.`),
+      note(`The last hop may be ${route.candidates.join(" or ")}.`),
     route.hops.some((hop) => hop.support?.scope === "other_trees") &&
       note("A hop in amber has an address that was seen only toward prefixes that are routed otherwise."),
     route.like && note("Inferred hops rest on traces toward ", pathLink(route.like), "."),

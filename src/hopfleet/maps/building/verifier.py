@@ -1,5 +1,5 @@
 """What a map may state as fact: only what this round's saved rows prove, whatever a planner has
-concluded. A link that lacks its proof is doubtful, and such a target is unfinished."""
+concluded. A link that lacks its proof is doubtful. `ends` does the same for targets."""
 
 from dataclasses import replace
 
@@ -11,8 +11,7 @@ from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, hashed, last_rows, octets, run_starts, to_numpy
 from hopfleet.maps.building.compact import AddressBook
-from hopfleet.maps.hops import flow_hashes, outdated_ids
-from hopfleet.maps.labels import is_traced
+from hopfleet.maps.hops import flow_hashes
 from hopfleet.maps.sightings import NO_HOP, Answers, Habits, link_key, proved, sight
 from hopfleet.topology import outages, rules
 from hopfleet.topology.loops import SHORTEST_TURN
@@ -62,62 +61,6 @@ def _comebacks(heard: Answers) -> Array:
     # Each meeting's hops lie below all those before, so that one running minimum serves them all.
     hop = heard.hop[rows] - (np.arange(len(starts)) << 8).repeat(np.diff(starts, append=len(rows)))
     return np.compress(hop >= np.minimum.accumulate(hop) + SHORTEST_TURN, rows)
-
-
-def verify_ends(index: ix.Index, found: Findings, *, is_timed: bool, cancelled: bool) -> None:
-    """Withdraw those that lack their proof. Results that have no times are an earlier release's."""
-    prefixes = index.prefixes
-    unheard = is_traced(prefixes.ending) & (prefixes.last_hop != NONE) & ~_heard(index, is_timed)
-    prefixes.ending[unheard], prefixes.last_hop[unheard] = Ending.INCONCLUSIVE, NONE
-    if cancelled:  # these keep the last router that has answered so far
-        stale = _outdated(prefixes, found)
-        unproved = (stale | _unsettled(prefixes, found)) & is_traced(prefixes.ending)
-        prefixes.tree[stale], prefixes.ending[unproved] = NONE, ix.NO_ENDING
-
-
-def verify_trees(prefixes: ix.Prefixes, found: Findings) -> bool:
-    """Withdraw those that were due to be traced again, as their paths may mix two states. Whether
-    any traced prefix has lost its paths."""
-    stale = _outdated(prefixes, found) & is_traced(prefixes.ending) & (prefixes.tree != NONE)
-    prefixes.tree[stale] = NONE
-    return bool(stale.any())
-
-
-def _heard(index: ix.Index, is_exact: bool) -> Array:
-    """By prefix, whether its last hop has answered: to be exact, the named vantage at the named
-    distance. A refusal comes back for every further hop limit too."""
-    prefixes = index.prefixes
-
-    def ended(some: ix.Replies) -> Array:
-        key = some.key[some.address == prefixes.last_hop[ix.high(some.key)]]
-        toward, hop = ix.high(key), ix.hop_of(key)
-        is_refusal = np.isin(key & 0xFF, (Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG))
-        fits = (hop == prefixes.hop[toward]) | is_refusal & (hop > prefixes.hop[toward])
-        fits &= ix.vantage_of(key) == prefixes.vantage[toward]
-        return np.compress(fits | (not is_exact), toward)
-
-    heard = np.zeros(len(prefixes.key), bool)
-    heard[index.replies.keys_of(ended)] = True
-    return heard
-
-
-def _unsettled(prefixes: ix.Prefixes, found: Findings) -> Array:
-    """Until its block is done, a silence, a refusal or a loop may be a stop's or an outage's."""
-    is_settled, repeats = np.ones(len(prefixes.key), bool), found["repeats"]
-    for some, value in zip(*found["settled"].columns, strict=True):
-        is_settled[some.values.to_numpy()] = value.as_py()
-    may_pass: Array = prefixes.ending != Ending.REACHED
-    # A target that answers from behind a silence has a repeat too.
-    may_pass[to_numpy(repeats["prefix"])[to_numpy(repeats["ending"]) == Ending.REACHED]] = True
-    return ~is_settled & may_pass
-
-
-def _outdated(prefixes: ix.Prefixes, found: Findings) -> Array:
-    """By prefix, whether it or its tree was known to need tracing again."""
-    since, until = (outdated_ids(found[k], len(prefixes.key)) for k in ("outdated", "retraced"))
-    is_due, base = since > until, np.append(prefixes.base, NONE)  # the last of each is for NONE
-    stale: Array = is_due[:-1] | is_due[prefixes.tree] | is_due[base[prefixes.tree]]
-    return stale
 
 
 def lossy_starts(approaches: ix.Approaches, replies: ix.Replies, habits: Habits) -> Array:

@@ -1,0 +1,102 @@
+"""The last word on ends: a target is traced only if the saved rows prove its end and leave no
+doubt open. Otherwise it is unfinished, and keeps its last hop as a candidate."""
+
+from dataclasses import replace
+
+import numpy as np
+
+from hopfleet.core.findings import Ending, Findings
+from hopfleet.core.probes import Outcome
+from hopfleet.maps import index as ix
+from hopfleet.maps.arrays import NONE, Array, to_numpy
+from hopfleet.maps.bases import graded
+from hopfleet.maps.hops import outdated_ids
+from hopfleet.maps.labels import is_traced
+from hopfleet.topology.ends import Basis
+
+
+def verified_ends(index: ix.Index, found: Findings, *, is_timed: bool, cancelled: bool) -> ix.Index:
+    """It spoils the original. Results that have no times are an earlier release's."""
+    prefixes, saved = index.prefixes, index.bases
+    unheard = is_traced(prefixes.ending) & (prefixes.last_hop != NONE) & ~_heard(index, is_timed)
+    prefixes.ending[unheard], prefixes.last_hop[unheard] = Ending.INCONCLUSIVE, NONE
+    prefixes.ending[(saved.basis == Basis.AMBIGUOUS) & (prefixes.ending == Ending.INCONCLUSIVE)] = (
+        Ending.AMBIGUOUS
+    )
+    may_pass, is_due = _may_pass(prefixes, found), _are_due(prefixes, found)
+    if is_timed or cancelled:
+        _withhold(index, is_due[:-1] & may_pass, np.full_like(prefixes.last_hop, NONE))
+    if cancelled:  # these keep the last router that has answered so far
+        stale = _are_stale(prefixes, is_due)
+        unproved = (stale | may_pass & ~_settled(prefixes, found)) & is_traced(prefixes.ending)
+        prefixes.tree[stale], prefixes.ending[unproved] = NONE, ix.NO_ENDING
+    return replace(index, bases=graded(index))
+
+
+def verify_trees(prefixes: ix.Prefixes, found: Findings) -> bool:
+    """Withdraw those that were due to be traced again, as their paths may mix two states. Whether
+    any traced prefix has lost its paths."""
+    stale = _are_stale(prefixes, _are_due(prefixes, found))
+    stale &= is_traced(prefixes.ending) & (prefixes.tree != NONE)
+    prefixes.tree[stale] = NONE
+    return bool(stale.any())
+
+
+def _withhold(index: ix.Index, is_unstable: Array, rival: Array) -> None:
+    prefixes, bases = index.prefixes, index.bases
+    rows = np.flatnonzero(is_unstable & is_traced(prefixes.ending))
+    bases.basis[rows], bases.likelier[rows] = Basis.UNSTABLE, prefixes.last_hop[rows]
+    bases.other[rows] = rival[rows]
+    prefixes.ending[rows], prefixes.last_hop[rows], prefixes.tree[rows] = (
+        Ending.UNSTABLE,
+        NONE,
+        NONE,
+    )
+
+
+def _heard(index: ix.Index, is_exact: bool) -> Array:
+    """By prefix, whether its last hop has answered: to be exact, the named vantage at the named
+    distance. A refusal comes back for every further hop limit too."""
+    prefixes = index.prefixes
+
+    def ended(some: ix.Replies) -> Array:
+        key = some.key[some.address == prefixes.last_hop[ix.high(some.key)]]
+        toward, hop = ix.high(key), ix.hop_of(key)
+        is_refusal = np.isin(key & 0xFF, (Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG))
+        fits = (hop == prefixes.hop[toward]) | is_refusal & (hop > prefixes.hop[toward])
+        fits &= ix.vantage_of(key) == prefixes.vantage[toward]
+        return np.compress(fits | (not is_exact), toward)
+
+    heard = np.zeros(len(prefixes.key), bool)
+    heard[index.replies.keys_of(ended)] = True
+    return heard
+
+
+def _may_pass(prefixes: ix.Prefixes, found: Findings) -> Array:
+    """By prefix, whether its end rests on a silence, a refusal or a loop, which may be an outage's
+    or a filter's. A target that answers from behind a silence has a repeat."""
+    may_pass: Array = prefixes.ending != Ending.REACHED
+    prefix, ending = (to_numpy(found["repeats"][name]) for name in ("prefix", "ending"))
+    may_pass[prefix[ending == Ending.REACHED]] = True
+    return may_pass
+
+
+def _settled(prefixes: ix.Prefixes, found: Findings) -> Array:
+    is_settled = np.ones(len(prefixes.key), bool)
+    for some, value in zip(*found["settled"].columns, strict=True):
+        is_settled[some.values.to_numpy()] = value.as_py()
+    return is_settled
+
+
+def _are_due(prefixes: ix.Prefixes, found: Findings) -> Array:
+    """By prefix, whether it was known to need tracing again. One more value is for NONE."""
+    since, until = (outdated_ids(found[k], len(prefixes.key)) for k in ("outdated", "retraced"))
+    is_due: Array = since > until
+    return is_due
+
+
+def _are_stale(prefixes: ix.Prefixes, is_due: Array) -> Array:
+    """By prefix, whether it or its tree is due."""
+    base = np.append(prefixes.base, NONE)
+    stale: Array = is_due[:-1] | is_due[prefixes.tree] | is_due[base[prefixes.tree]]
+    return stale
