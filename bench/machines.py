@@ -9,6 +9,7 @@ A machine may have several roles, as in `e=emulator,agents`. None runs anything 
 follows the fleet's status. The first emulator's machine also starts the rounds, and prints their
 pace and their audits. Every machine prints its processes' peak memory after each round, and `done`
 after the last. Then end it with SIGTERM. A replica's or a worker's command may be run again.
+Each machine leaves a `timeline.jsonl` in DIR, for `bench.timeline`.
 
 With `prepare --monitor` the fleet also monitors, and the last round's emulators go on running. The
 first of their machines then prints the command that fails links and scores the events.
@@ -31,6 +32,7 @@ from pathlib import Path
 import msgspec
 import psutil
 
+from bench.timeline import Recorder
 from hopfleet.client import Client
 from hopfleet.coordinator import calls
 from hopfleet.coordinator.config import read_config
@@ -142,6 +144,8 @@ class Machine:
         self.emulator, self.emulators = Hosts(kit.gateways()), list[int]()
         self.peaks: dict[tuple[str, str, int], tuple[int, float]] = {}  # bytes, and CPU seconds
         self.unaudited: list[tuple[int, float, list[RouterLoad]]] = []
+        asker = "replica-0" if self.host == kit.hosts("replica")[0] else None
+        self.recorder = Recorder(data / "timeline.jsonl", self.host, self.config, asker)
         if not is_loopback(self.host):
             os.environ[LISTEN_VARIABLE] = EVERYWHERE
 
@@ -268,13 +272,14 @@ class Machine:
 
     def until(self, holds: Callable[[FleetStatus], object]) -> FleetStatus:
         while True:
-            self.measure()
+            processes = self.measure()
             with suppress(HopfleetError):
-                if holds(status := self.client.status()):
+                self.recorder.sample(processes, status := self.client.status())
+                if holds(status):
                     return status
             time.sleep(GLANCE_S)
 
-    def measure(self) -> None:
+    def measure(self) -> list[Process]:
         processes = [Process("emulator", f"emulator-{n}", p) for n, p in enumerate(self.emulators)]
         for listing in self.config.data.glob("*.processes.json"):
             with suppress(OSError, msgspec.DecodeError):
@@ -284,6 +289,7 @@ class Machine:
                 peak_kb = Path(f"/proc/{each.pid}/status").read_text().split("VmHWM:")[1].split()[0]
                 cpu_s = sum(psutil.Process(each.pid).cpu_times()[:2])
                 self.peaks[each.role, each.name, each.pid] = 1024 * int(peak_kb), cpu_s
+        return processes
 
     def report(self, number: int) -> None:
         print(
