@@ -17,6 +17,7 @@ PROBE = np.dtype([("at", "f8"), ("delay_s", "f4"), ("vantage", "i2"), ("refused"
 
 # A tie goes to the commonest, which come first.
 RATES = np.array([1, 10, 2, 5, 20, 50, 3, 4, 6, 8, 15, 25, 30, 40, 1.5, 2.5, 7, 12])
+HIGH_RATES = np.array([100, 200, 500, 1000, 60, 75, 150, 250, 300, 400])  # for budgets above them
 NEAR = 0.25  # of a rate
 LARGEST_BURST, LONGEST_BURST_S = 10, 5.0  # whichever is more
 LINUX_BURST = 6  # for each source, at 10 a second, or 1 in older kernels
@@ -39,6 +40,7 @@ def explain(
     misses: list[tuple[float, int, bool, bool]],
     since: float,
     likely: dict[tuple[Kind, float], float],
+    configured: float,
 ) -> dict[Kind, float]:
     """The limits that dropped the misses, which are as in `core.bookings.Miss`. All are known
     from `since` on. `likely` has the limits that need fewer nats than others."""
@@ -50,19 +52,24 @@ def explain(
     probes, missed = probes[order], order >= len(replies)
     sure = np.array([False] * len(replies) + [miss[-1] for miss in misses], bool)[order]
     found: dict[Kind, float] = {}
-    needed = np.full((len(Kind), len(RATES)), NATS)
+    rates = np.concatenate([RATES, HIGH_RATES[configured > 1.5 * HIGH_RATES]])
+    needed = np.full((len(Kind), len(rates)), NATS)
     for (kind, rate), nats in likely.items():
-        needed[kind, np.isclose(RATES, rate)] = min(nats, NATS)
+        needed[kind, np.isclose(rates, rate)] = min(nats, NATS)
     while sure.sum() >= SURE_MISSES:
         scopes = _scopes(probes)
         fits = [
             (*fit, kind)
             for kind, rows in scopes.items()
             if kind not in found
-            and (fit := _fit(probes[rows], missed[rows], sure[rows], kind, since, needed[kind]))
+            if (
+                fit := _fit(
+                    probes[rows], missed[rows], sure[rows], kind, since, rates, needed[kind]
+                )
+            )
         ]
         if not fits:
-            common = RATES[needed[Kind.TOTAL] < NATS]
+            common = rates[needed[Kind.TOTAL] < NATS]
             if not found and (drained := _crowded_out(probes, missed, since, common)):
                 found[Kind.TOTAL] = drained
             break
@@ -116,18 +123,18 @@ def _largest_burst(rates: Reals) -> Reals:
 
 
 def _fit(
-    probes: Probes, missed: Mask, sure: Mask, kind: Kind, since: float, needed: Reals
+    probes: Probes, missed: Mask, sure: Mask, kind: Kind, since: float, rates: Reals, needed: Reals
 ) -> tuple[float, float, Mask] | None:
     """The best bucket's score, its rate, and the misses that it drops."""
     if sure.sum() < SURE_MISSES or missed.all():
         return None
     at, vantage = probes["at"], probes["vantage"]
     replies_before: Rows = np.cumsum(~missed) - ~missed
-    in_use = _in_use(probes, replies_before, kind, RATES)
+    in_use = _in_use(probes, replies_before, kind, rates)
     most = in_use[:, ~missed].max(axis=1)
     # By rate, jitter and probe.
-    is_empty = in_use[:, None] > (most[:, None] - RATES[:, None] * JITTERS_S)[..., None] + 1e-6
-    is_empty &= (most < _largest_burst(RATES))[:, None, None]
+    is_empty = in_use[:, None] > (most[:, None] - rates[:, None] * JITTERS_S)[..., None] + 1e-6
+    is_empty &= (most < _largest_burst(rates))[:, None, None]
 
     # Loss may be one vantage's, or come and go, so only the probes beside the misses are compared.
     is_near = (at >= max(at[missed].min() - BASELINE_S, since)) & (at <= at[missed].max())
@@ -146,14 +153,14 @@ def _fit(
         return None
     # While one vantage asks, a limit for each source looks like one for all. Taking the lowest
     # for one for all would cost far more time than the other mistake costs drops.
-    score, is_lowest = scores[rate, jitter], RATES[rate] == RATES.min()
+    score, is_lowest = scores[rate, jitter], rates[rate] == rates.min()
     if kind is Kind.TOTAL and is_lowest and most[rate] > 1:
         score /= 2
     if kind is Kind.SOURCE and not (is_lowest or -0.5 < most[rate] + 1 - LINUX_BURST < 1.5):
         score -= 0.5
     # A few refills cannot tell a common rate from one near it, if both drop as many of the misses.
-    is_alike = np.isclose(RATES[rate], RATES, NEAR) & (drops.max(axis=1) >= drops[rate, jitter])
-    return float(score), float(RATES[is_alike.argmax()]), is_empty[rate, jitter] & missed
+    is_alike = np.isclose(rates[rate], rates, NEAR) & (drops.max(axis=1) >= drops[rate, jitter])
+    return float(score), float(rates[is_alike.argmax()]), is_empty[rate, jitter] & missed
 
 
 def _crowded_out(probes: Probes, missed: Mask, since: float, rates: Reals) -> float | None:

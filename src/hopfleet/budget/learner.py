@@ -60,7 +60,10 @@ class Learner:
     def gates(self, router: Router, vantage: int, may_refuse: bool) -> list[Account]:
         """Where a probe that may reach the router is booked too."""
         gates, whole = [], router.whole
-        for kind, rate in router.limits.rates.items() if router.limits else ():
+        rates = router.limits.rates if router.limits else {}
+        if router.source_pace and Kind.SOURCE not in rates:
+            gates.append(self._gate(router, bucket(Kind.SOURCE, vantage), Kind.SOURCE, np.inf))
+        for kind, rate in rates.items():
             if kind is Kind.UNREACHABLES and not may_refuse:
                 continue
             if kind is not Kind.TOTAL:
@@ -98,13 +101,22 @@ class Learner:
             self._misses.forget(router.addresses, self._routers.now)
             self._impose(router, limits)
 
+    def missed(self, router: Router) -> int:
+        """Its sure misses so far."""
+        return sum([self._misses.counts.get(each, 0) for each in router.addresses])
+
+    def missing_most(self, most: int) -> list[Router]:
+        return [self._router(each) for each, n in self._misses.counts.most_common(most) if n]
+
     def _router(self, address: Address) -> Router:
         return self._routers[address].router
 
     def _gate(self, router: Router, key: Hashable, kind: Kind, rate: float) -> Account:
         gate = router.gates.get(key) or router.gates.setdefault(key, Account())
-        self._routers.set_pace(gate, self._routers.learned(rate))
-        if kind is Kind.SOURCE:  # its burst takes up the chances that come true together
+        self._routers.set_pace(gate, self._routers.learned(rate, router.configured(kind)))
+        if (
+            kind is Kind.SOURCE and rate < np.inf
+        ):  # its burst takes up the chances that come true together
             gate.theta = 0
         return gate
 
@@ -149,7 +161,7 @@ class Learner:
     def _rest(self, router: Router) -> None:
         """Leave it alone for a moment: a bucket that is never full again looks like loss."""
         identity = router.identity
-        if not router.name and self._missed[identity] >= FIRST_REST << self._rests[identity]:
+        if self._missed[identity] >= FIRST_REST << self._rests[identity]:
             self._rests[identity] += 1
             del self._missed[identity]
             router.owe(REST_S, self._routers.now)
@@ -180,7 +192,7 @@ class Learner:
         for kind in self._misses.kinds(addresses):
             self._suspects[kind].add(router.identity)
         since = max(since, self._misses.known_since(addresses))
-        return drops.explain(replies, misses, since, self._likely(router))
+        return drops.explain(replies, misses, since, self._likely(router), router.pace.budget.rate)
 
     def _likely(self, router: Router) -> dict[tuple[Kind, float], float]:
         """The nats that such limits need. A network has few makes of router, so the more of the
@@ -197,6 +209,8 @@ class Learner:
         router = self._router(addresses[0])
         tied = self._routers.tied_with(addresses[0])
         if len(addresses) < len(tied) and self._outrun(tied, found):
+            if self._routers.are_listed(addresses):  # so it is one router, which has no such limit
+                return
             self._routers.set_apart(addresses)
             router = self._router(addresses[0])
         limits = router.limits or Limits(self._worst(addresses)[0])
@@ -228,16 +242,18 @@ class Learner:
         """Interfaces that have outrun all the limits are another router's, whatever ties them."""
         held = [each for each in router.addresses if each in limits.held]
         outrun = self._outrun(router.addresses, limits.rates)
-        if len(outrun) == len(limits.rates) and 0 < len(held) < len(router.addresses):
+        is_part = 0 < len(held) < len(router.addresses) and not self._routers.are_listed(held)
+        if len(outrun) == len(limits.rates) and is_part:
             self._routers.set_apart(held)
         else:
             limits.lift(outrun)
             self._impose(router, limits)
 
     def _impose(self, router: Router, limits: Limits) -> None:
-        """The inventory is believed, and no limit raises a configured budget."""
-        most = 0 if router.name else router.pace.budget.rate
-        limits.lift(kind for kind, rate in limits.rates.items() if rate >= most)
+        """No limit raises a configured budget."""
+        limits.lift(
+            k for k, rate in limits.rates.items() if rate >= router.configured(k).budget.rate
+        )
         router.limits, limits.held = limits if limits.rates else None, set(router.addresses)
         self._publish(limits)
         self._routers.review(router)

@@ -1,4 +1,4 @@
-"""The limits that an unlisted router has shown: see `drops`.
+"""The limits that a router has shown: see `drops`.
 
 A router that is held to its limit drops nothing, so nothing would show that the limit has gone. It
 therefore gets a *trial* now and then: its rate is doubled until it is the configured one, or until

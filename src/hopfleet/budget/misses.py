@@ -15,13 +15,15 @@ FIT_GROWTH = 8  # a fit is due after one new miss for every so many that are kep
 
 class Misses:
     def __init__(self) -> None:
+        self.counts: Counter[Address] = Counter()  # of all sure ones so far
         self._kept: dict[Address, dict[tuple[float, int], Miss]] = {}
         self._forgotten_at: dict[Address, float] = {}
         self._unfitted: Counter[Address] = Counter()
 
     def add(self, miss: Miss) -> bool:
         """Whether a fit is due. A miss may be told again, once it is sure."""
-        address, at, vantage, *_ = miss
+        address, at, vantage, _, is_sure = miss
+        self.counts[address] += is_sure
         kept = self._kept.setdefault(address, {})
         kept[at, vantage] = miss
         if len(kept) > KEPT:

@@ -50,7 +50,7 @@ class Router(Account):
     __slots__ = (
         *("addresses", "gates", "hosted", "hosted_by", "identity", "pushed", "reviewed"),
         *("is_located", "standing", "known_since", "limits", "name", "pace", "remembered"),
-        "counted",
+        *("counted", "source_pace"),
     )
 
     family: "Family"
@@ -61,6 +61,7 @@ class Router(Account):
         self.addresses: list[Address] = []
         self.name: str | None = None  # in the inventory
         self.pace, self.reserve, self.room = usual, usual.reserve, usual.room
+        self.source_pace: Pace | None = None  # for each vantage, if the inventory says so
         self.known_since = now
         self.is_located, self.standing = False, Standing()
         self.remembered = 0  # the last round's replies
@@ -79,6 +80,15 @@ class Router(Account):
         """Of its budget, as configured or learned."""
         total = self.limits.rates.get(Kind.TOTAL) if self.limits else None
         return min(total or math.inf, self.pace.budget.rate)
+
+    @property
+    def has_limits(self) -> bool:
+        """Besides its budget for all errors, as configured."""
+        return bool(self.source_pace or (self.limits and self.limits.rates))
+
+    def configured(self, kind: Kind) -> Pace:
+        """What a limit of that kind must lie below."""
+        return self.source_pace if self.source_pace and kind is not Kind.TOTAL else self.pace
 
 
 class Family(Account):
@@ -151,8 +161,10 @@ class Routers(dict[Address, Interface]):
         self.usual = usual_pace(job.settings.budget, self._share, len(job.targets))
         for router in self.by_identity.values():
             router.pace, router.name, router.is_placed = self.usual, None, False
+            router.source_pace = None
         self._listed = {a: each.addresses[0] for each in job.inventory for a in each.addresses}
         self._budgets = {each.addresses[0]: each.budget for each in job.inventory}
+        self._per_source = {each.addresses[0] for each in job.inventory if each.per_source}
         self._tight_in: dict[bytes, list[Address]] = {}  # by block
         self._tightness = 1.0  # the most of any router that has answered
         for each in job.inventory:
@@ -200,6 +212,9 @@ class Routers(dict[Address, Interface]):
         tied = self.tied_with(addresses[0])
         self._other_side.pop(identity := self._tied_to.get(addresses[0], addresses[0]), None)
         self.identify({address: self._tied_to.get(address, identity) for address in tied})
+
+    def are_listed(self, addresses: list[Address]) -> bool:
+        return any(address in self._listed for address in addresses)
 
     def tied_with(self, address: Address) -> list[Address]:
         """The addresses of its identity, had none been set apart."""
@@ -268,14 +283,14 @@ class Routers(dict[Address, Interface]):
         if self.is_wary and router.pushed < PUSHED_REPLIES:
             router.review_replies = min(router.review_replies, router.replies + WARY_STEP)
         router.review_load = load * (1 + REVIEW_GROWTH) + LEAST_REVIEW_STEP
-        full = router.pace if router.rate == router.pace.budget.rate else self.learned(router.rate)
+        full = self.learned(router.rate, router.pace)
         self._allow(router)
-        learned = router.limits.rates.values() if router.limits else ()
-        router.limited = bool(learned)
-        router.frail = bool(router.name) and full.is_frail and not router.is_placed
-        router.reserve, router.room = router.pace.reserve, router.pace.room
+        router.limited = router.has_limits
+        listed = router.source_pace or router.pace  # one vantage may bring all its surprises
+        router.frail = bool(router.name) and listed.is_frail and not router.is_placed
+        router.reserve, router.room = listed.reserve, listed.room
         most = 1 if router.is_placed else MOST_TIGHTNESS
-        router.tightness = min(router.pace.slot_s / self.usual.slot_s, most)
+        router.tightness = min(listed.slot_s / self.usual.slot_s, most)
         if router.replies:
             self._tightness = max(self._tightness, router.tightness)
         self.set_pace(router, full)
@@ -319,9 +334,14 @@ class Routers(dict[Address, Interface]):
         slot_s = pace(self._budgets[listed], self._share).slot_s
         return min(slot_s / UNLISTED_PART, self.usual.slot_s / LEAST_HOST_PART)
 
-    def learned(self, rate: float) -> Pace:
-        burst = min(LEARNED_BURST + int(rate * LEARNED_BURST_S), self.usual.budget.burst)
-        return pace(Budget(rate, burst), self._share, LEARNED_NATS)
+    def learned(self, rate: float, configured: Pace | None = None) -> Pace:
+        """Never faster than the `configured` one, which is the usual one unless given."""
+        configured = configured or self.usual
+        if rate >= configured.budget.rate:
+            return configured
+        burst = min(LEARNED_BURST + int(rate * LEARNED_BURST_S), configured.budget.burst)
+        lower = pace(Budget(rate, burst), self._share, LEARNED_NATS)
+        return lower if lower.slot_s >= configured.slot_s else configured
 
     def set_pace(self, account: Account, full: Pace) -> None:
         account.slot_s, account.theta = full.slot_s, full.theta
@@ -339,14 +359,16 @@ class Routers(dict[Address, Interface]):
             own_s = (whole.replies + whole.queued) * whole.pace.slot_s
             load_s = max(load_s * whole.family.slot_s / self.usual.slot_s, own_s)
         for each in family:
-            self.heated[each.identity] = max(load_s, self._limited_s(each) if each.limits else 0)
+            self.heated[each.identity] = max(
+                load_s, self._limited_s(each) if each.has_limits else 0
+            )
         if load_s > self.hottest_s or whole is self._hottest:
             self.hottest_s, self._hottest = load_s, whole
 
     def _limited_s(self, router: Router) -> float:
         """The time that its probes need under its learned limits."""
         gates = [gate for key, gate in router.gates.items() if key is not None]
-        total_s = (router.replies + router.queued) * self.learned(router.rate).slot_s
+        total_s = (router.replies + router.queued) * self.learned(router.rate, router.pace).slot_s
         return max([total_s, *[(gate.replies + gate.waiting) * gate.slot_s for gate in gates]])
 
     def _router(self, identity: Address) -> Router:
@@ -427,6 +449,10 @@ class Routers(dict[Address, Interface]):
             if not all(address in self._listed for address in whole.addresses):
                 budget = least(budget, self.usual.budget)
             whole.pace = pace(budget, self._share)
+            if whole.identity in self._per_source:  # of their sum, only the default says anything
+                usual, whole.source_pace = self.usual.budget, whole.pace
+                total = Budget(max(budget.rate, usual.rate), max(budget.burst, usual.burst))
+                whole.pace = pace(total, self._share)
 
     def _open_family(self, whole: Router, taken: set[Account]) -> None:
         """Only one part of a family that has come apart keeps its account. Pieces from other

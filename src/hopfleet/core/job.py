@@ -43,6 +43,7 @@ class Router(msgspec.Struct, frozen=True, omit_defaults=True):
     budget: Budget
     toward: tuple[Prefix, ...] = ()  # if given, only paths to these cross it
     after: tuple[Address, ...] = ()  # if given too, one of these is the hop before it
+    per_source: bool = False  # its budget applies to each vantage apart
 
 
 class Edition(msgspec.Struct, frozen=True):

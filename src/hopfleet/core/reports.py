@@ -20,6 +20,11 @@ class RouterLoad(msgspec.Struct):
     slots_per_reply: float = 0.0  # the time booked there, in slots at its share
     backlog_s: float = 0.0  # for which over a second of its slots was asked for
     backlog_replies_per_s: float = 0.0  # in that time
+    missed: int = 0  # probes that it left unanswered, though it answered another of their flow
+
+    @property
+    def asked(self) -> int:
+        return self.replies + self.missed
 
     @property
     def pressure(self) -> float:

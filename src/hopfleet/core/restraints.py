@@ -36,7 +36,8 @@ def _raised_routers(old: Job, new: Job) -> Iterator[str]:
     for router in old.inventory:
         heirs = [owners.pop(address, None) for address in router.addresses]
         is_split = len(heirs) > 1 and any(not heir or heir is not heirs[0] for heir in heirs)
-        if is_split or exceeds((heirs[0] or new.settings).budget, router.budget):
+        is_multiplied = bool(heirs[0] and heirs[0].per_source) and not router.per_source
+        if is_split or is_multiplied or exceeds((heirs[0] or new.settings).budget, router.budget):
             yield router.name
     for router in owners.values():
         if exceeds(router.budget, old.settings.budget):

@@ -9,6 +9,7 @@ import pyarrow.compute as pc
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import LONGEST_DELAY_S, Chances
 from hopfleet.core.findings import LimitKind, LimitRow
+from hopfleet.core.job import Job
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.planner.probing import Flow
 
@@ -33,9 +34,11 @@ class Gauges:
         self.loads_s: dict[Address, float] = {}  # by identity, of the whole fleet
         self._limits: dict[Address, dict[int, float | None]] = {}  # learned ones, by kind
         self._learned: dict[Address, dict[int, float]] = {}  # those that stand, by identity
+        self._for_each: dict[Address, dict[int, float]] = {}  # those listed for each source
         self.has_dear_refusers = False  # with a limit for Unreachables
         self.hottest_s = SHORTEST_ROUND_S
         self.replies: defaultdict[Address, int] = defaultdict(int)
+        self.missed: list[tuple[Address, int]] = []  # sure misses with their vantages, to be saved
         self.seen_by: dict[Address, int] = {}  # a vantage for each interface, in order of sighting
         # From each vantage: by router, or by hop.
         self._delays: list[dict[Address | int, float]] = [{} for _ in range(vantages)]
@@ -44,6 +47,15 @@ class Gauges:
         self.heard_at = [0.0] * vantages
         self._slowest_s = 0.0
         self._timed = 0
+
+    def revise(self, job: Job) -> None:
+        apart = (router for router in job.inventory if router.per_source)
+        self._for_each = {
+            address: {LimitKind.SOURCE: router.budget.rate}
+            for router in apart
+            if router.budget.rate < job.settings.budget.rate
+            for address in router.addresses
+        }
 
     def restore(self, hops: pa.Table) -> None:
         spent = [Outcome.TIME_EXCEEDED, Outcome.UNREACHABLE]
@@ -74,7 +86,11 @@ class Gauges:
             self.has_dear_refusers = any(LimitKind.UNREACHABLES in each for each in kinds)
 
     def learned_rate(self, address: Address, kind: int | None = None) -> float | None:
-        if not (rates := self._learned.get(self.identities.get(address, address))):
+        """Or the one that is listed for each source, around which planners spread probes alike."""
+        rates = self._learned.get(identity := self.identities.get(address, address))
+        if listed := self._for_each.get(identity):
+            rates = listed | (rates or {})
+        if not rates:
             return None
         return min(rates.values()) if kind is None else rates.get(kind)
 

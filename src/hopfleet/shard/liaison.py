@@ -73,6 +73,8 @@ class Liaison:
         gauges.loads_s |= advice.heat
         gauges.hottest_s = max(advice.hottest_s, SHORTEST_ROUND_S)
         gauges.take_limits(advice.limits, moved)
+        while gauges.missed:
+            prober.note("missed", *gauges.missed.pop())
         if self._index == 0:
             for row in moved.items():
                 prober.note("identities", *row)

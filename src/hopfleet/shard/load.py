@@ -18,7 +18,7 @@ ROUTERS_PER_S = 5_000  # that are searched; a large network has a longer window
 
 class Meter:
     def __init__(self, calendar: Calendar, now: float) -> None:
-        self._routers = calendar.routers
+        self._routers, self._learner = calendar.routers, calendar.learner
         self._read_at, self._next_at = now, now + WINDOW_S
         self._replies: dict[Router, dict[bytes, float]] = {}  # by interface, for those may move
         self._rates: dict[Router, float] = {}
@@ -47,12 +47,15 @@ class Meter:
         hottest = heapq.nlargest(HOTTEST, loads, key=lambda load: load.pressure)
         tight = (each for each in every if each.limits and each.limits.standing)
         tightest = heapq.nlargest(HOTTEST, tight, key=lambda each: each.replies)
-        loads = (*hottest, *(self.load(router, now) for router in tightest))
+        others = *tightest, *self._learner.missing_most(HOTTEST)
+        loads = (*hottest, *(self.load(router, now) for router in others))
         return list({load.identity: load for load in loads}.values())
 
     def load(self, router: Router, now: float) -> RouterLoad:
         learned = router.limits.standing if router.limits else {}
         rates = {kind: limit.rate for kind, limit in learned.items()}
+        if router.source_pace:
+            rates.setdefault(Kind.SOURCE, router.source_pace.budget.rate)
         accounts = router, *router.gates.values(), *([router.family] if router.hosted else [])
         waiting = sum(account.waiting for account in accounts)
         if router.name and router.owed_s(now):  # its probes pass between its queue and others
@@ -66,11 +69,12 @@ class Meter:
             replies=round(router.replies),
             replies_per_s=round(self._rates.get(router, 0.0), 3),
             waiting=waiting,
-            backed_off=bool(rates),
+            backed_off=bool(learned),
             known_s=max(now - router.known_since, 0.0),
             source_rate=rates.get(Kind.SOURCE),
             unreachable_rate=rates.get(Kind.UNREACHABLES),
             slots_per_reply=router.taken_s / router.slot_s / max(router.replies, 1),
             backlog_s=backlog_s,
             backlog_replies_per_s=replies / backlog_s if backlog_s else 0.0,
+            missed=self._learner.missed(router),
         )

@@ -96,6 +96,7 @@ class Outlook:
 
     def revise(self, job: Job) -> None:
         self._tight_ways.revise(job)
+        self._gauges.revise(job)
         self._listed = {a: router.budget for router in job.inventory for a in router.addresses}
         self.usual = job.settings.budget
         self._placed = [
@@ -335,10 +336,10 @@ class Outlook:
                 self._silent[last[0]] += 1
 
     def may_have_dropped(self, request: Request, address: Address) -> bool:
-        """Whether a silence there could show a limit that nobody has listed."""
+        """Whether a silence there could show a limit."""
         last = self.last_before(request.flow, request.hop_limit)
         is_past = last and self._gauges.are_one(address, last[0]) and not self._refused.get(last[0])
-        return not is_past and address not in self._listed
+        return not is_past
 
     def origin(self, flow: Flow) -> bytes:
         return self._origin(flow.prefix, flow.target)
