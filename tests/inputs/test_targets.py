@@ -295,10 +295,10 @@ MRT = b"".join(
 
 
 @pytest.mark.parametrize("pack", [bytes, gzip.compress, bz2.compress, lzma.compress])
-def test_mrt_keeps_routes_without_an_origin(saved, pack):
+def test_mrt_gives_a_route_with_an_empty_path_its_peers_as(saved, pack):
     targets = read_targets(saved(pack(MRT), "rib"))
     assert [row[0] for row in rows(targets)] == [f"2001:db8:{n}::/48" for n in (1, 2, 3, 4)]
-    assert targets.asn.tolist() == [4200000000, 0, 64502, 64503]
+    assert targets.asn.tolist() == [4200000000, 64496, 64502, 64503]
 
 
 @pytest.mark.skipif(not shutil.which("bgpdump"), reason="needs bgpdump")

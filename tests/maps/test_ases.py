@@ -8,6 +8,7 @@ import pytest
 
 from bench.ases import shares_right
 from hopfleet.core.errors import InputError
+from hopfleet.core.job import Settings
 from hopfleet.inputs.targets import read_origins
 from hopfleet.lab.simulator import simulate
 from hopfleet.maps import render
@@ -211,3 +212,56 @@ def test_an_as_whose_only_hop_answers_from_a_lent_address_is_on_the_path(tmp_pat
     paths = "a1 a2 a9 c1 c2", "a1 a2 a9 b1 b2 d1 d2"
     _, routes = announced(tmp_path, {"a": 1, "b": 2, "c": 11, "d": 12}, *paths)
     assert routes[0].as_path == [1, 2, 11]
+
+
+def operated(directory, routes, inventory, own_asn=0):
+    """The edge router `a3` is the last hop of two customers, and lies before their routers."""
+    (table := directory / "origins").write_text(routes + f"{at('c')}/48 3\n{at('d')}/48 4\n")
+    listed = {name: list(map(at, own.split())) for name, own in inventory.items()}
+    sketch = Sketch(4, vantages=1, inventory=listed, asns=[3, 3, 4, 4])
+    settings = Settings(own_asn=own_asn)
+    sketch.job = replace(sketch.job, origins=read_origins(table), settings=settings)
+    for number, path in enumerate(["a3", "a3 c1 c2", "a3", "a3 d1 d2"]):
+        sketch.route(0, number, list(map(at, ["a1", "a2", *path.split()])))
+    map_ = sketch.build(directory / "map")
+    rows = pq.read_table(map_.directory / "interfaces.parquet").to_pylist()
+    return map_, {row["address"]: row["router_asn"] for row in rows}
+
+
+OWN = {"gw": "a1", "core": "a2", "pe": "a3 c9 d9"}
+
+
+@pytest.mark.parametrize(
+    ("routes", "inventory", "setting", "expected"),
+    [
+        ("", OWN, 0, None),
+        ("", OWN, 7, 7),
+        ("", {"pe": "a3 c9 d9"}, 0, None),
+        (f"{at('a')}/48\n", {}, 0, None),
+        (f"{at('a')}/48 1\n{at('a3')}/128 3\n", OWN | {"pe": "a3 a9"}, 0, 1),
+        (f"{at('a')}/48 1\n", {"pe": "a3"}, 7, 7),
+    ],
+    ids=["no route", "named", "tie", "route without origin", "lent address", "provider's space"],
+)
+def test_the_operators_router_is_never_a_customers(tmp_path, routes, inventory, setting, expected):
+    map_, owners = operated(tmp_path, routes, inventory, setting)
+    assert (owners[at("a3")], owners[at("c1")], owners[at("d1")]) == (expected, 3, 4)
+    assert [share.name for share in through_router(map_, "AS3").prefixes] == [prefix(1)]
+    as_path = detailed_route(map_, "v0", prefix(3)).as_path
+    assert 3 not in as_path and (expected is None or expected in as_path)
+
+
+def test_a_customers_router_that_is_listed_for_its_limit_stays_the_customers(tmp_path):
+    _, owners = operated(tmp_path, f"{at('a')}/48 1\n", OWN | {"cpe": "c1"})
+    assert (owners[at("a3")], owners[at("c1")]) == (1, 3)
+
+
+def test_an_as_path_keeps_a_single_listed_router_between_two_neighbours(tmp_path):
+    (table := tmp_path / "origins").write_text(
+        "".join(f"{at(c)}/48 {n}\n" for n, c in enumerate("abcd", 1))
+    )
+    sketch = Sketch(2, vantages=1, inventory={"own": [at("d1")]}, asns=[3, 2])
+    sketch.job = replace(sketch.job, origins=read_origins(table))
+    for number, path in enumerate(["a1 a2 d1 b1 b2 c1", "a1 a3 b7 b8"]):
+        sketch.route(0, number, list(map(at, path.split())))
+    assert detailed_route(sketch.build(tmp_path / "map"), "v0", prefix(0)).as_path == [1, 4, 2, 3]

@@ -29,6 +29,15 @@ Receipts = Annotated[
 ]
 
 
+def _asn(text: str) -> int:
+    from hopfleet.inputs.fields import parse_asn
+
+    try:
+        return parse_asn(text)
+    except ValueError as error:
+        raise InputError(f"--own-asn: {error}") from None
+
+
 @app.command("map")
 def map_(
     targets: Annotated[Path, typer.Option(metavar="FILE", help="The prefixes to trace.")],
@@ -46,6 +55,12 @@ def map_(
     ] = None,
     origins: Annotated[
         Path | None, typer.Option(metavar="FILE", help="pfx2as or MRT, to give hops their AS.")
+    ] = None,
+    own_asn: Annotated[
+        str | None,
+        typer.Option(
+            metavar="AS", help="Whose the listed routers are.", show_default="by their addresses"
+        ),
     ] = None,
     rate: Annotated[
         float, typer.Option(help="ICMPv6 errors a second that other routers may be asked for.")
@@ -101,12 +116,13 @@ def map_(
         if path and path.exists() and not path.is_file():
             raise InputError(f"{path} is not a regular file, which a failover could read again")
     numbers = {"rate": rate, "burst": burst, "share": share, "shards": shards}
+    numbers["own_asn"] = _asn(own_asn) if own_asn else None
     probing = {"protocol": protocol, "packet_too_big": packet_too_big, "monitor": stay}
     try:
         job = msgspec.convert({**files, **numbers, **probing}, JobFiles)
     except msgspec.ValidationError as error:
         cause, _, option = str(error).replace("`", "").partition(" - at $.")
-        raise InputError(f"--{option}: {cause.lower()}") from None
+        raise InputError(f"--{option.replace('_', '-')}: {cause.lower()}") from None
     if dry_run:
         if not (out / MANIFEST).exists():
             raise InputError(f"a dry run needs an earlier round's map in --out, and {out} has none")

@@ -21,6 +21,7 @@ from hopfleet.core.errors import InputError
 from hopfleet.core.job import Budget, Job, Schedule, Settings, Vantage
 from hopfleet.events.log import EventLog
 from hopfleet.inputs import load_job, read_vantages
+from hopfleet.inputs.fields import MAX_ASN
 from hopfleet.net import TlsNetwork, coordinator_file, join_address, split_address
 from hopfleet.net.identity import etcd_file, worker_file
 from hopfleet.shard.shard import shard_count, shards_that_fit
@@ -56,6 +57,7 @@ class JobFiles(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     protocol: Literal["udp", "icmp", "tcp"] = _DEFAULTS.protocol
     packet_too_big: bool = _DEFAULTS.packet_too_big
     monitor: bool = _DEFAULTS.monitor
+    own_asn: Annotated[int, Meta(ge=1, lt=MAX_ASN)] | None = None
     shards: Annotated[int, Meta(ge=1, le=MAX_SHARDS)] | None = None
 
     def load(self) -> Job:
@@ -65,6 +67,7 @@ class JobFiles(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
             protocol=self.protocol,
             packet_too_big=self.packet_too_big,
             monitor=self.monitor,
+            own_asn=self.own_asn or 0,
         )
         files = self.targets, self.vantages, self.routers, self.blocklist
         job = load_job(*files, settings, self.watch, self.origins)

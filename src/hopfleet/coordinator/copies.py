@@ -28,7 +28,8 @@ FILES = "targets", "vantages", "routers", "blocklist", "watch", "origins"
 RESTRAINTS = frozenset(
     {"blocklist", "routers", "rate", "burst", "share", "packet_too_big", "monitor"}
 )
-_NEWER: Parts = {"monitor": False, "keep_hops": None}  # than some stored inputs, which lack them
+# Newer than some stored inputs, which lack them.
+_NEWER: Parts = {"monitor": False, "keep_hops": None, "own_asn": None}
 
 _TENANCY = "since"  # an empty file in a replica's directory
 

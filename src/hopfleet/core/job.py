@@ -59,6 +59,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     protocol: Literal["udp", "icmp", "tcp"] = "udp"
     packet_too_big: bool = True  # alias probing may lower routers' path MTU toward the vantages
     monitor: bool = False  # the last map's links are asked again all the time, for events
+    own_asn: int = 0  # of the operator, who has the inventory's routers; 0 when not given
     shards: int = 1
     is_elastic: bool = False  # a round gets as many shards as the fleet's machines have room for
     seed: int = 0

@@ -25,7 +25,7 @@ __all__ = [
     "read_vantages",
 ]
 
-RULES = 2  # raise it when any file is read otherwise than before, so that fleets read theirs again
+RULES = 3  # raise it when any file is read otherwise than before, so that fleets read theirs again
 
 
 def load_job(
@@ -42,7 +42,7 @@ def load_job(
     fleet = read_vantages(vantages)
     inventory = read_inventory(routers, settings.budget) if routers else ()
     blocked = read_blocklist(blocklist) if blocklist else ()
-    wanted = read_targets(targets, blocked)
+    wanted = read_targets(targets, blocked, settings.own_asn)
     watched, withdrawn = read_watched(watch, fleet, wanted) if watch else WatchList()
-    routes = read_origins(origins) if origins else Origins()
+    routes = read_origins(origins, settings.own_asn) if origins else Origins()
     return Job(wanted, fleet, inventory, blocked, settings, watched, routes, withdrawn=withdrawn)

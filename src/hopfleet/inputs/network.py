@@ -1,6 +1,7 @@
 """The operator's own tables: vantages, the router inventory, and pairs to look up."""
 
 import re
+from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -17,7 +18,7 @@ from hopfleet.inputs.fields import (
     skip_ipv4,
     split_prefix,
 )
-from hopfleet.inputs.source import opened
+from hopfleet.inputs.source import Source, opened
 from hopfleet.inputs.table import ADDRESS_NAMES, Table
 
 MAX_VANTAGES = 10_000
@@ -26,13 +27,22 @@ MAX_BUDGET = 1e9
 
 _VANTAGES = {"name": ("vantage", "agent"), "address": ADDRESS_NAMES, "gateway": ()}
 _INVENTORY = {
-    "router": ("hostname", "router name", "host", "device"),
-    "address": ADDRESS_NAMES,
+    "router": ("hostname", "router name", "host", "device", "device name", "device/vm"),
+    "address": ("ipv6", "ipv6 address"),
     "rate": ("rate limit", "pps"),
     "burst": ("burst size",),
     "toward": ("towards",),
     "after": (),
 }
+# NetBox's `Parent` is an address's device, but an interface's parent interface. Its `Name` may be
+# an interface's. LibreNMS's `ip` is the address by which a device is polled.
+_INVENTORY_SPARE = (
+    {"router": ("parent", "sysname"), "address": ("ipv6 compressed",)},
+    {"router": ("name",), "address": (*ADDRESS_NAMES, "ip addresses", "addresses")},
+)
+# Headings of an export from an address database, which has every address that is in use anywhere.
+_EXPORTED = {"parent", "device/vm", "assigned", "interface", "vrf", "role", "tenant", "dns name"}
+_EXPORTED |= {"ip addresses", "ifname", "port id", "ipv6 prefixlen", "ipv6 compressed"}
 _LISTED = re.compile(r"[^\s,;|]+")  # one of several values in a cell
 _LIMIT_WORD = re.compile(r"rate|pps|limit|burst")
 _GATEWAY = re.compile(r"(\[[0-9a-f:.]+\]|[\w.-]+):(\d{1,5})", re.ASCII | re.IGNORECASE)
@@ -42,7 +52,7 @@ def read_vantages(path: Path) -> tuple[Vantage, ...]:
     by_name: dict[str, Vantage] = {}
     by_address: dict[Address, Vantage] = {}
     with opened(path) as source:
-        table = Table(source, _VANTAGES, ("name", "address"), spare={"name": ("hostname",)})
+        table = Table(source, _VANTAGES, ("name", "address"), spare=[{"name": ("hostname",)}])
         for name, address, gateway in table.rows():
             vantage = Vantage(_vantage_name(name), split_prefix(address)[0], _gateway(gateway))
             if by_name.setdefault(vantage.name, vantage) != vantage:
@@ -80,14 +90,20 @@ def read_inventory(path: Path, default: Budget | None = None) -> tuple[Router, .
     shifted: dict[tuple[str, str], int] = {}  # lines whose limit may be in the wrong column
     prefixes: dict[str, dict[Prefix, None]] = {}
     before: dict[str, dict[str, int]] = {}  # with their lines
+    shared: dict[Address, dict[str, int]] = {}  # the same, for the further routers that have one
+    bare: dict[str, int] = {}  # and for routers with a row that has no address
     with opened(path) as source:
-        table = Table(source, _INVENTORY, ("router", "address"))
+        table = Table(source, _INVENTORY, ("router", "address"), spare=_INVENTORY_SPARE)
+        is_export = not _EXPORTED.isdisjoint(table.header)
         # A limit under another heading would be replaced by the default, and then overrun.
         for heading in table.ignored if -1 in table.places[:4] else ():
             if _LIMIT_WORD.search(heading):
                 raise ValueError(f"name the column {heading!r} rate or burst, or unlike both")
             source.notes[f"columns not read as rate or burst ({', '.join(table.ignored)})"] += 1
         for cell, text, rate, burst, toward, after in table.rows():
+            if is_export and not (cell + rate + burst).strip() and _is_unassigned(table):
+                source.notes["addresses skipped that belong to no device"] += 1
+                continue
             name = parse_name(cell, "router")
             name = spellings.setdefault(_folded(name), name)
             for word in _LISTED.findall(toward):
@@ -100,17 +116,39 @@ def read_inventory(path: Path, default: Budget | None = None) -> tuple[Router, .
                     raise ValueError(f"router {name!r} already has the {column} {earlier:g}")
                 if not value and table.separator == "\t" and _number_follows(table, column):
                     shifted.setdefault((name, column), source.position)
-            try:
-                address = split_prefix(text)[0]
-            except IPv4Error:
-                skip_ipv4(source, table.cells)
+            if is_export and not text.strip():
+                source.notes["rows without an address skipped"] += 1
+                bare.setdefault(name, source.position)
                 continue
-            if not (addresses.is_identity(address) or addresses.is_unique_local(address)):
-                source.notes["addresses skipped that name no single router"] += 1
-            elif (owner := owners.setdefault(address, name)) != name:
-                raise ValueError(f"router {owner!r} already has {text.strip()}")
+            for address in _interfaces(text, source, table):
+                if (owner := owners.setdefault(address, name)) != name:
+                    if not is_export:
+                        raise ValueError(f"router {owner!r} already has {addresses.text(address)}")
+                    shared.setdefault(address, {owner: source.position})[name] = source.position
             if len(owners) > MAX_INTERFACES:
                 raise ValueError(f"more than {MAX_INTERFACES:,} interfaces")
+
+        def budget(name: str) -> Budget:
+            burst = limits.get((name, "burst"), default.burst)
+            return Budget(limits.get((name, "rate"), default.rate), int(burst))
+
+        def is_tight(name: str) -> bool:
+            return budget(name).rate < default.rate or budget(name).burst < default.burst
+
+        # An address that is skipped gets the default budget, which a tight router has no room for.
+        for address, names in shared.items():
+            for name, source.position in names.items():
+                if is_tight(name):
+                    raise ValueError(
+                        f"several routers have {addresses.text(address)}, and {name!r} is tight; "
+                        "list it only under the one that answers from it"
+                    )
+            del owners[address]
+            source.notes["addresses skipped that several routers have"] += 1
+        listed = set(owners.values())
+        for name, source.position in bare.items():
+            if name not in listed and is_tight(name):
+                raise ValueError(f"router {name!r} has a limit, but no address")
         if not owners:
             source.notes["IPv6 interfaces listed"] = 0
         for (name, column), source.position in shifted.items():
@@ -133,16 +171,36 @@ def read_inventory(path: Path, default: Budget | None = None) -> tuple[Router, .
                     )
                 follows.setdefault(name, []).extend(own or [split_prefix(word)[0]])
 
-    def budget(name: str) -> Budget:
-        burst = limits.get((name, "burst"), default.burst)
-        return Budget(limits.get((name, "rate"), default.rate), int(burst))
-
     return tuple(
         Router(
             name, tuple(own), budget(name), (*prefixes.get(name, ()),), (*follows.get(name, ()),)
         )
         for name, own in interfaces.items()
     )
+
+
+def _is_unassigned(table: Table) -> bool:
+    """Of a row without a router. In a sheet, an interface's router may stand in a merged cell."""
+    heading, cells = (
+        table.header[table.places[0]],
+        dict(zip(table.header, table.cells, strict=False)),
+    )
+    return heading in ("parent", "device/vm") or not cells.get("interface", "").strip()
+
+
+def _interfaces(cell: str, source: Source, table: Table) -> Iterator[Address]:
+    """The addresses in a cell that can name a router."""
+    words = _LISTED.findall(cell) or [cell]
+    for word in words:
+        try:
+            address = split_prefix(word)[0]
+        except IPv4Error:
+            skip_ipv4(source, () if words[1:] else table.cells)
+            continue
+        if addresses.is_identity(address) or addresses.is_unique_local(address):
+            yield address
+        else:
+            source.notes["addresses skipped that name no single router"] += 1
 
 
 def _folded(name: str) -> str:

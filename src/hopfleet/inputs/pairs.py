@@ -63,7 +63,7 @@ class _Columns:
 
 
 def pair_table(source: Source) -> Table:
-    return Table(source, PAIRS, tuple(PAIRS), spare=_SPARE)
+    return Table(source, PAIRS, tuple(PAIRS), spare=[_SPARE])
 
 
 def pair_rows(table: Table) -> Iterator[tuple[str, str]]:

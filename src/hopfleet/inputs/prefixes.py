@@ -137,15 +137,18 @@ class _Entries:
         return True
 
 
-def read_listing(source: Source, *, blocks: bool = False) -> Listing:
-    """A file that `blocks` is held to more, since what is misread in it gets probed."""
+def read_listing(source: Source, *, blocks: bool = False, own_asn: int = 0) -> Listing:
+    """A file that `blocks` is held to more, since what is misread in it gets probed.
+
+    A route with an empty AS path began in `own_asn`, or else in the AS of the peer that sent it.
+    """
     entries = _Entries()
     if mrt.is_mrt(source.stream.peek()):
-        for network, length, origin in mrt.routes(source):
+        for network, length, origin in mrt.routes(source, own_asn):
             entries.add(network, length, _NO_ADDRESS, origin, source.position)
     else:
         table = Table(source, _COLUMNS, ("prefix",), or_else=("address",))
-        rows = _rows(source, table, entries)
+        rows = _rows(source, table, entries, own_asn)
         if blocks:
             source.shortcut = None
         for cells, whole in rows:
@@ -226,7 +229,7 @@ def nonzero(addresses: NDArray[np.uint8]) -> NDArray[np.bool_]:
 
 
 def _rows(
-    source: Source, table: Table, entries: _Entries
+    source: Source, table: Table, entries: _Entries, own_asn: int
 ) -> Iterable[tuple[Sequence[str], Sequence[str]]]:
     """Each line as the cells of `_COLUMNS`, and as words. Plain blocks go straight to `entries`."""
     if table.header:
@@ -237,7 +240,7 @@ def _rows(
     first = "".join(islice(rest, 1))
     lines = chain([first] if first else [], rest)
     if first.startswith(_BGPDUMP):
-        return ((cells, ()) for cells in _bgpdump(lines))
+        return ((cells, ()) for cells in _bgpdump(source, lines, own_asn))
     if first.lstrip('" ')[:1].isalpha() and ":" not in first:
         raise ValueError(f"{quote(first.strip())} is no prefix, and has no column named prefix")
     if "\t" in first and _list_line(first)[0][1]:
@@ -292,9 +295,12 @@ def _check_remarks(prefix: str, remarks: Sequence[str]) -> None:
         _refuse_others(split_prefix(prefix), remarks)
 
 
-def _bgpdump(lines: Iterable[str]) -> Iterator[tuple[str, str, str, str]]:
+def _bgpdump(
+    source: Source, lines: Iterable[str], own_asn: int
+) -> Iterator[tuple[str, str, str, str]]:
     """Routes and announcements from `bgpdump -m`, without the repeats for each peer."""
     settled = ""
+    local: dict[str, tuple[int, str]] = {}  # these come last, since any other origin goes first
     for line in lines:
         fields = line.split("|")
         if not line.startswith(_BGPDUMP) or len(fields) < 6:
@@ -305,8 +311,15 @@ def _bgpdump(lines: Iterable[str]) -> Iterator[tuple[str, str, str, str]]:
             continue
         if len(fields) < 14:
             raise ValueError("the line is cut short")
-        if fields[5] != settled:
-            last = fields[7 if fields[0].endswith("_AP") else 6].rpartition(" ")[2].strip("{}")
-            origin = last if last.isdecimal() else ""
-            settled = fields[5] if origin else ""
-            yield fields[5], "", "", origin
+        if fields[5] == settled:
+            continue
+        if not (path := fields[7 if fields[0].endswith("_AP") else 6]):
+            if local.get(fields[5], (0, "0"))[1] == "0":
+                local[fields[5]] = source.position, str(own_asn or fields[4])
+            continue
+        last = path.rpartition(" ")[2].strip("{}")
+        origin = last if last.isdecimal() else ""
+        settled = fields[5] if origin else ""
+        yield fields[5], "", "", origin
+    for prefix, (source.position, origin) in local.items():
+        yield prefix, "", "", origin

@@ -41,9 +41,9 @@ class Table:
         columns: Columns,
         required: Sequence[str],
         or_else: Sequence[str] = (),
-        spare: Columns | None = None,
+        spare: Sequence[Columns] = (),
     ) -> None:
-        self._spare = spare or {}  # names that count only where a column has no other
+        self._spare = spare  # names that count only where a column has none of the earlier ones
         self._source, self._columns, self._required = source, columns, required
         self.separator = ","
         self.header: list[str] = []
@@ -165,7 +165,8 @@ class Table:
         return False
 
     def _headings(self, name: str, header: list[str]) -> list[str]:
-        for spellings in (name,), self._columns[name], self._spare.get(name, ()):
+        others = (names.get(name, ()) for names in (self._columns, *self._spare))
+        for spellings in (name,), *others:
             if found := [cell for cell in header if cell in spellings]:
                 return found
         return []

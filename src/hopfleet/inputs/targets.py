@@ -34,10 +34,10 @@ def read_blocklist(path: Path) -> tuple[Prefix, ...]:
     return tuple(Prefix(network, length) for network, length in sorted(set(pairs)))
 
 
-def read_targets(path: Path, blocklist: Sequence[Prefix] = ()) -> Targets:
+def read_targets(path: Path, blocklist: Sequence[Prefix] = (), own_asn: int = 0) -> Targets:
     """Blocked targets stay, so that the map can list them as unfinished."""
     with opened(path) as source:
-        listing = read_listing(source)
+        listing = read_listing(source, own_asn=own_asn)
         routable = np.flatnonzero(~UNROUTABLE.covers(listing.network))
         distinct = _distinct(listing, routable)
         if unroutable := len(listing.length) - len(routable):
@@ -49,10 +49,10 @@ def read_targets(path: Path, blocklist: Sequence[Prefix] = ()) -> Targets:
     return _aim(distinct, blocklist)
 
 
-def read_origins(path: Path) -> Origins:
+def read_origins(path: Path, own_asn: int = 0) -> Origins:
     """A default route is left out: it says nothing of whose an address is."""
     with opened(path) as source:
-        listing = read_listing(source)
+        listing = read_listing(source, own_asn=own_asn)
         routes = _distinct(listing, np.flatnonzero(~UNROUTABLE.covers(listing.network)))
     if not routes.asn.any():
         raise InputError(f"{path}: no IPv6 prefix has an origin AS")

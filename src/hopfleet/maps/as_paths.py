@@ -21,20 +21,22 @@ def as_paths(map_: Map, prefixes: Array, paths: Array, hops: Array, addresses: A
     asns[is_after_gap, 0] = map_.asns(addresses[is_after_gap])
     asns[asns == origins[paths, None]] = 0
     keys = pair_key(paths[:, None], asns)[asns > 0]
+    listed = pair_key(paths, asns[:, 1])[map_.index.addresses.inventory[addresses] != NONE]
     keys = np.append(keys, pair_key(np.arange(len(origins)), origins)[origins > 0])
-    keys = _without_third_parties(map_, keys[high(keys).argsort(kind="stable")])
+    keys = _without_third_parties(map_, keys[high(keys).argsort(kind="stable")], listed)
     keys = keys[np.sort(first_rows(keys))]
     offsets = high(keys).searchsorted(np.arange(len(prefixes) + 1))
     return pa.ListArray.from_arrays(offsets, low(keys))
 
 
-def _without_third_parties(map_: Map, keys: Array) -> Array:
+def _without_third_parties(map_: Map, keys: Array, listed: Array) -> Array:
     """Each run of the keys (path, AS) once. No route returns to an AS, and hardly any passes a
-    single router of a third between two that are neighbours."""
+    single router of a third between two that are neighbours, unless that router is `listed`."""
     starts = run_starts(keys)
     keys, hops = keys[starts], np.diff(starts, append=len(keys))
     before, after = keys[:-2], keys[2:]
     is_third = (hops[1:-1] == 1) & (high(before) == high(after))
     if is_third.any():
+        is_third &= ~np.isin(keys[1:-1], listed)
         is_third &= find(map_.as_neighbours, pair_key(low(before), low(after))) != NONE
     return np.delete(keys, 1 + np.flatnonzero(is_third | (before == after)))

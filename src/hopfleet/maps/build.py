@@ -132,7 +132,7 @@ def build(
         def write_rest() -> int:
             drafting.result()
             announced.result()
-            owners, exchanges = find_owners(index, announcements)
+            owners, exchanges = find_owners(index, announcements, job)
             whole = replace(index, links=links, owners=owners, exchanges=exchanges)
             ix.write_index(out_dir, whole, pool, written=replace(bare, links=links))
             _write_interfaces(out_dir, interfaces, index.addresses.seen, owners)

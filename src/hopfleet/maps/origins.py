@@ -34,6 +34,15 @@ class Announcements:
         """The target file's word goes first."""
         return _filled(self._index.prefixes.asn[ids], self._index.prefixes.key[ids], *self._routes)
 
+    def without_origin(self) -> Array:
+        """The interfaces that have a route in the table, but no AS. A router's dump may give its
+        own routes none."""
+        ids = np.flatnonzero(self._index.addresses.seen & (self.of_interfaces == 0))
+        table, asns = self._routes
+        keys = prefix_keys(octets(self._index.addresses.address[ids]), 128)
+        routed = _filled(np.zeros(len(ids), np.uint32), keys, table, np.ones_like(asns))
+        return np.asarray(ids[routed > 0])
+
     @cached_property
     def of_interfaces(self) -> Array:
         """By address, for all that answered as routers."""

@@ -2,11 +2,13 @@
 
 A routing table says whose an address is. But a link between two ASes is numbered by one of them, or
 by an exchange, so a border router often answers from its neighbour's address. Each router is given
-the AS under which its links are the least surprising.
+the AS under which its links are the least surprising. The inventory's routers are the operator's.
 """
 
 import numpy as np
 
+from hopfleet.core.addresses import is_unique_local
+from hopfleet.core.job import Job
 from hopfleet.maps import index as ix
 from hopfleet.maps.arcs import rows_under
 from hopfleet.maps.arrays import (
@@ -20,6 +22,7 @@ from hopfleet.maps.arrays import (
     run_starts,
     strings,
 )
+from hopfleet.maps.inventory import with_listed_locals
 from hopfleet.maps.labels import is_traced
 from hopfleet.maps.origins import Announcements
 from hopfleet.maps.wires import Wires
@@ -35,14 +38,20 @@ SURE = 0.6  # by which an address's origin must lose, for AS paths to pass it ov
 INNER = 0.1  # of the links at an exchange's LAN may lead to the exchange's own network
 FANNING = 0.1  # of its addresses may lead to several ASes, as those of a transit do
 PASSES = 12
+NAMELESS = 0xFFFFFFFF  # stands for an AS whose number is unknown. No AS has it (RFC 7300)
 
 
-def find_owners(index: ix.Index, announcements: Announcements) -> tuple[ix.Owners, ix.Exchanges]:
+def find_owners(
+    index: ix.Index, announcements: Announcements, job: Job
+) -> tuple[ix.Owners, ix.Exchanges]:
     links, prefixes = index.links, index.prefixes
     rows = np.flatnonzero(is_proved := links.doubt == 0)
     router = Wires(index, rows, index.addresses.router).router
     at_exchange = _at_exchanges(index, router, announcements.of_interfaces)
     of_addresses = announcements.of_interfaces * ~at_exchange
+    of_addresses[announcements.without_origin()] = NAMELESS
+    operator, is_operators = _operators(index, announcements, job)
+    listed = ix.pair_key(distinct(router[is_operators]), np.array(operator))
     columns = router[links.near], router[links.far], of_addresses[links.far], links.gap > 0
     rows = rows[first_rows(hashed(*columns)[rows])]  # a bundle is one sign
     near, far, origin, has_gap = (column[rows] for column in columns)
@@ -61,12 +70,15 @@ def find_owners(index: ix.Index, announcements: Announcements) -> tuple[ix.Owner
     ]
     ends = distinct(ix.pair_key(router[prefixes.last_hop[ended]], announcements.of_targets(ended)))
     ends = ends[ix.low(ends) > 0]
+    ends = ends[np.bincount(ix.high(ends))[ix.high(ends)] == 1]  # that of several is a provider's
     own = distinct(ix.pair_key(router, of_addresses))
     choices = distinct(np.concatenate([own, ends, ix.pair_key(near, origin)]))
-    choices = choices[ix.low(choices) > 0]  # keys (router, AS)
+    is_free = (ix.low(choices) > 0) & ~np.isin(ix.high(choices), ix.high(listed))
+    choices = distinct(np.append(choices[is_free], listed))  # keys (router, AS)
+    ends = ends[find(choices, ends) != NONE]
     chooser, choice = ix.high(choices), ix.low(choices)
     fixed = UNNUMBERED * (find(own, choices) == NONE)
-    fixed[find(choices, ends)] -= ELSEWHERE / np.bincount(ix.high(ends))[ix.high(ends)]
+    fixed[find(choices, ends)] -= ELSEWHERE
     (out, leaving), (into, entering) = rows_under(choices, near), rows_under(choices, far)
 
     owner, surprise = np.zeros(len(router), np.uint32), fixed
@@ -86,9 +98,33 @@ def find_owners(index: ix.Index, announcements: Announcements) -> tuple[ix.Owner
     is_sure = (given != NONE) & (
         np.append(surprise, 0)[given] > np.append(surprise, 0)[chosen] + SURE
     )
-    on_paths = np.where(is_sure, owner[router], of_addresses)
-    owners = ix.Owners(announcements.of_interfaces, owner[router], on_paths)
-    return owners, ix.Exchanges(np.flatnonzero(at_exchange))
+    on_paths = np.where(is_sure | is_operators, owner[router], of_addresses)
+    named = (each * (each != NAMELESS) for each in (owner[router], on_paths))
+    return ix.Owners(announcements.of_interfaces, *named), ix.Exchanges(np.flatnonzero(at_exchange))
+
+
+def _operators(index: ix.Index, announcements: Announcements, job: Job) -> tuple[int, Array]:
+    """The operator's AS, and by address whether it is on one of the operator's listed routers.
+
+    Unless a setting names it, it is the AS in which the most listed routers have an address. A
+    router whose addresses are all another AS's may then be listed only for its limit.
+    """
+    place = with_listed_locals(index.addresses, job.inventory).inventory
+    if job.settings.own_asn or not job.inventory:
+        return job.settings.own_asn, place != NONE
+    listed = [address for each in job.inventory for address in each.addresses]
+    places = np.repeat(np.arange(len(job.inventory)), [len(r.addresses) for r in job.inventory])
+    origins = announcements.of_values(np.array(listed, "S16")).astype(np.int64)
+    origins[origins == 0] = NAMELESS
+    is_global = ~np.array(list(map(is_unique_local, listed)), bool)
+    asns, routers = np.unique(
+        ix.low(distinct(ix.pair_key(places, origins)[is_global])), return_counts=True
+    )
+    votes = routers * len(listed) + np.unique(origins[is_global], return_counts=True)[1]
+    best = asns[votes == votes.max(initial=0)]
+    operator = int(best[0]) if len(best) == 1 else NAMELESS
+    is_foreign = (origins != operator) & (origins != NAMELESS) & (len(best) == 1)
+    return operator, np.isin(place, places[~is_foreign])
 
 
 def _at_exchanges(index: ix.Index, router: Array, origins: Array) -> Array:
