@@ -108,6 +108,13 @@ class Network:
         return np.asarray(self.routers["filters"] & Filter.BLINDS != 0)
 
     @cached_property
+    def lossy_edges(self) -> Table:
+        """By edge: whether its link is one of the shape's `lossy_links`."""
+        links = self.edges["link"]
+        draws = np.random.default_rng([self.seed, 1]).random(links.max() + 1)
+        return np.asarray((draws[links] < self.shape.lossy_links) & (links >= 0))
+
+    @cached_property
     def prefixes_behind(self) -> Table:
         """By router: how many prefixes have it as their last hop."""
         return np.bincount(self.prefixes["router"], minlength=len(self.routers))

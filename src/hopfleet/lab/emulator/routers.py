@@ -94,6 +94,7 @@ class Routers:
         self._addresses = network.addresses.tobytes()
         self._traits = [_Traits(*row) for row in network.routers[list(_Traits._fields)].tolist()]
         self._rng = random.Random(seed)
+        self._lossy = set(np.flatnonzero(network.lossy_edges).tolist())
         self._probes = 0
         self._buckets: dict[tuple[int, int], Tokens] = {}
         self._errors: dict[int, Meter] = {}
@@ -153,8 +154,15 @@ class Routers:
         ):
             return None
         packet = vantage, target, PROTOCOLS[method], label, ports, hop_limit, self._probes
-        end = self._course.walk(*packet)
-        if end is None or (shape.loss and chance() < shape.loss / 2):
+        loss = shape.loss / 2  # each way
+        if self._lossy:
+            trail: list[tuple[int, int, int, float]] = []
+            end = self._course.walk(*packet, trail)
+            crossed = sum(edge in self._lossy for _, _, edge, _ in trail)
+            loss = 1 - (1 - loss) * (1 - shape.link_loss) ** crossed
+        else:
+            end = self._course.walk(*packet)
+        if end is None or (loss and chance() < loss):
             return None
         stop, router, interface, hop, delay_s, fate, code, label, hops_left, passed = end
         traits = self._traits[router]
@@ -177,7 +185,7 @@ class Routers:
             sent_s + there_s,
             label,
             TOKEN,
-            chance() < shape.loss / 2,
+            chance() < loss,
         )
         if by_host:
             answer.reply_hop_limit = max(1, answer.reply_hop_limit % 64 - 1)

@@ -85,6 +85,8 @@ class Shape(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
 
     # Off by default
     loss: Share = 0.0  # half of it before the router, half after
+    lossy_links: Share = 0.0  # of the links
+    link_loss: Share = 0.25  # on such a link, of the probes and again of their replies
     link_failures: Annotated[int, Meta(ge=0, le=100)] = 0
     failure_interval_s: Annotated[float, Meta(gt=0)] = 20.0  # counted from the first probe
     churn_routes: Annotated[float, Meta(ge=0, le=100)] = 0.0  # of the classes, move in an hour
