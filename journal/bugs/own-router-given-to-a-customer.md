@@ -12,12 +12,13 @@ And a router that ended the prefixes of several ASes was drawn toward each of th
 
 ## Fix
 - An empty path's origin is `own_asn`, or else the AS of the peer that sent it. Another peer's explicit origin still goes first.
-- Listed routers have one choice, the operator's AS. Unless set, that is the AS in which most of them have an address.
-  In a tie, or without an origin, it is an AS without a number, and is published as null.
+- Listed routers have one choice, the operator's AS. Unless set, each has the one with most of its addresses, among the ASes that other listed routers show to be the operator's.
+  Without an origin it is an AS without a number, and is published as null.
 - Addresses whose route has no origin are that nameless AS's too, so unlisted routers there stay out of the customers'.
 - Only a last hop of one origin is drawn toward it.
 - An AS path no longer drops a listed router as a third party between two neighbours.
 
+One AS for the whole inventory, by a vote, was tried first. The emulator's inventories span three ASes, as those of merged operators do, and right AS paths fell from 99% to 57 to 93% on three of four networks.
 Pinning every listed router without the setting was rejected: the manual has customers' routers listed for their limits.
 
 ## Test

@@ -265,3 +265,10 @@ def test_an_as_path_keeps_a_single_listed_router_between_two_neighbours(tmp_path
     for number, path in enumerate(["a1 a2 d1 b1 b2 c1", "a1 a3 b7 b8"]):
         sketch.route(0, number, list(map(at, path.split())))
     assert detailed_route(sketch.build(tmp_path / "map"), "v0", prefix(0)).as_path == [1, 4, 2, 3]
+
+
+def test_an_operator_may_have_several_ases(tmp_path):
+    routes = f"{at('a')}/48 1\n{at('b')}/48 2\n{at('a3')}/128 2\n"
+    inventory = {"gw": "a1 a8", "core": "a2 a7 b7", "pe": "a3 b8 a9", "far": "b1 b2", "lab": "a6"}
+    _, owners = operated(tmp_path, routes, inventory)
+    assert (owners[at("a2")], owners[at("a3")]) == (1, 2)

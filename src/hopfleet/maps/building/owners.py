@@ -50,8 +50,9 @@ def find_owners(
     at_exchange = _at_exchanges(index, router, announcements.of_interfaces)
     of_addresses = announcements.of_interfaces * ~at_exchange
     of_addresses[announcements.without_origin()] = NAMELESS
-    operator, is_operators = _operators(index, announcements, job)
-    listed = ix.pair_key(distinct(router[is_operators]), np.array(operator))
+    place = with_listed_locals(index.addresses, job.inventory).inventory
+    operator = np.append(_listed_owners(announcements, job), 0)[place]
+    listed = distinct(ix.pair_key(router, operator)[operator > 0])
     columns = router[links.near], router[links.far], of_addresses[links.far], links.gap > 0
     rows = rows[first_rows(hashed(*columns)[rows])]  # a bundle is one sign
     near, far, origin, has_gap = (column[rows] for column in columns)
@@ -98,33 +99,42 @@ def find_owners(
     is_sure = (given != NONE) & (
         np.append(surprise, 0)[given] > np.append(surprise, 0)[chosen] + SURE
     )
-    on_paths = np.where(is_sure | is_operators, owner[router], of_addresses)
+    on_paths = np.where(is_sure | (operator > 0), owner[router], of_addresses)
     named = (each * (each != NAMELESS) for each in (owner[router], on_paths))
     return ix.Owners(announcements.of_interfaces, *named), ix.Exchanges(np.flatnonzero(at_exchange))
 
 
-def _operators(index: ix.Index, announcements: Announcements, job: Job) -> tuple[int, Array]:
-    """The operator's AS, and by address whether it is on one of the operator's listed routers.
+def _listed_owners(announcements: Announcements, job: Job) -> Array:
+    """By place in the inventory: its AS, or 0 if it is not the operator's.
 
-    Unless a setting names it, it is the AS in which the most listed routers have an address. A
-    router whose addresses are all another AS's may then be listed only for its limit.
+    Unless a setting names the operator's AS, there may be several. Each has most addresses of two
+    listed routers, or is the one in which the most of them have any. A router without an address
+    in those may be a customer's, and listed only for its limit.
     """
-    place = with_listed_locals(index.addresses, job.inventory).inventory
-    if job.settings.own_asn or not job.inventory:
-        return job.settings.own_asn, place != NONE
-    listed = [address for each in job.inventory for address in each.addresses]
-    places = np.repeat(np.arange(len(job.inventory)), [len(r.addresses) for r in job.inventory])
-    origins = announcements.of_values(np.array(listed, "S16")).astype(np.int64)
+    owners = np.full(len(job.inventory), job.settings.own_asn, np.int64)
+    listed = [
+        (place, address)
+        for place, router in enumerate(job.inventory)
+        for address in router.addresses
+        if not is_unique_local(address)
+    ]
+    if job.settings.own_asn or not listed:
+        return owners
+    places, addresses = zip(*listed, strict=True)
+    origins = announcements.of_values(np.array(addresses, "S16")).astype(np.int64)
     origins[origins == 0] = NAMELESS
-    is_global = ~np.array(list(map(is_unique_local, listed)), bool)
-    asns, routers = np.unique(
-        ix.low(distinct(ix.pair_key(places, origins)[is_global])), return_counts=True
-    )
-    votes = routers * len(listed) + np.unique(origins[is_global], return_counts=True)[1]
-    best = asns[votes == votes.max(initial=0)]
-    operator = int(best[0]) if len(best) == 1 else NAMELESS
-    is_foreign = (origins != operator) & (origins != NAMELESS) & (len(best) == 1)
-    return operator, np.isin(place, places[~is_foreign])
+    keys, counts = np.unique(ix.pair_key(np.array(places), origins), return_counts=True)
+    _, system, routers = np.unique(ix.low(keys), return_inverse=True, return_counts=True)
+    rank = routers * len(listed) + np.bincount(system, counts)
+
+    def commonest(rows: Array) -> Array:
+        rows = rows[np.lexsort((-ix.low(keys[rows]), -rank[system[rows]], -counts[rows]))]
+        return np.asarray(rows[first_rows(ix.high(keys[rows]))])
+
+    homes = np.bincount(system[commonest(np.arange(len(keys)))], minlength=len(rank))
+    chosen = commonest(np.flatnonzero(((homes > 1) | (rank == rank.max()))[system]))
+    owners[ix.high(keys[chosen])] = ix.low(keys[chosen])
+    return owners
 
 
 def _at_exchanges(index: ix.Index, router: Array, origins: Array) -> Array:
