@@ -11,12 +11,14 @@ if TYPE_CHECKING:
     from hopfleet.lab.emulator import Network
     from hopfleet.lab.emulator.profiles import Profile
 
-Size = Annotated[Literal["small", "medium", "meridian"], typer.Option()]
+Size = Annotated[Literal["small", "medium", "meridian", "continent"], typer.Option()]
 Changes = Annotated[
     list[str] | None,
     typer.Option("--set", metavar="NAME=VALUE", help="Change a network parameter."),
 ]
-ProfileName = Literal["plain", "crowded", "operators", "narrow", "field", "churn", "rough"]
+ProfileName = Literal[
+    "plain", "crowded", "operators", "narrow", "field", "churn", "internet", "rough"
+]
 Kind = Annotated[ProfileName, typer.Option("--profile", help="The kind of network.")]
 Rough = Annotated[bool, typer.Option(help="Add the troubles of the profile `rough`.")]
 Saved = Annotated[

@@ -62,11 +62,15 @@ def audit(
         prefixes = reader.prefix_ids([network.prefix_text(prefix) for _, prefix in wanted])
         return routes(reader, np.array(vantages), prefixes)
 
+    # Only a vantage that was down, and that the map says it lacks, is excused.
+    missed = (map_.vantages[name] for name in reader.manifest.missing.vantages)
+    absent = {vantage for vantage in missed if history.was_away_at_the_end(vantage)}
     vantages = [map_.vantages[each.name] for each in reader.vantages]
+    vantages = [vantage for vantage in vantages if vantage not in absent]
     drawn = _draw(vantages, len(network.prefixes), pairs)
     load = audit_load(network, counters, listed, known, previous is None, examples)
     targets = audit_targets(map_, history, Method[reader.settings.protocol.upper()], examples)
-    links = audit_links(map_, history, examples)
+    links = audit_links(map_, history, examples, absent)
     changed = changed_pairs(Flows(before), history.first, drawn) if before else set()
     paths = audit_paths(map_, history, drawn, changed, paths_of, examples)
     return Score(
@@ -84,6 +88,9 @@ def audit(
             _claim(map_, "path_accuracy", paths.accuracy),
         ),
         examples=dict(examples),
+        wild_gates=network.shape.wild_gates,
+        first_round=previous is None,
+        absent_vantages=len(absent),
     )
 
 

@@ -23,9 +23,11 @@ class Endings:
 
     def __init__(self, state: Flows, method: Method) -> None:
         network = state.network
-        calm = network.shape.changed(["loss=0", "blackout_s=0", "churn_routes=0", "churn_links=0"])
+        troubles = "loss", "lossy_links", "blackout_s", "churn_routes", "churn_links"
+        calm, vantages = network.shape.changed(f"{t}=0" for t in troubles), network.vantages.copy()
+        vantages["policer"] = vantages["down_s"] = 0
         self._routers = Routers(
-            replace(network, shape=calm, failures=network.failures[:0], plan=())
+            replace(network, shape=calm, failures=network.failures[:0], plan=(), vantages=vantages)
         )
         self._state, self._method = state, method
         self._useless = (network.routers["quirks"] & Quirk.USELESS_QUOTE).tolist()

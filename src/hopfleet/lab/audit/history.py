@@ -1,7 +1,7 @@
 """The states that a network passed through in a round. A transient is none of them."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 
 import numpy as np
 
@@ -10,6 +10,7 @@ from hopfleet.lab.emulator.changes import Change, Kind
 from hopfleet.lab.emulator.patches import Patch, Patched
 from hopfleet.lab.emulator.tables import Table
 from hopfleet.lab.emulator.truth import Flows, visible_links
+from hopfleet.lab.emulator.uplinks import Uplinks
 
 HELD_S = 60.0  # under churn, a path is right if it held for so much of the round
 CLOCKS_S = 2.0  # by which a shard's time of a probe may differ from the emulator's
@@ -64,12 +65,20 @@ class History:
             applied, since_s = following, max(since_s, change.at_s)  # transients can overlap
         yield self._after(applied), max(self._ended_s - since_s, 0)
 
-    def lasting_links(self) -> Table:
-        """Those that were visible at both the start and the end."""
-        links = visible_links(self.first.network)
+    def lasting_links(self, absent: Collection[int] = ()) -> Table:
+        """Those that were visible at both the start and the end, but to `absent` vantages."""
+        links = visible_links(self.first.network, absent)
         if not self._changes:
             return links
-        return np.intersect1d(links, visible_links(self._after(len(self._changes)).network))
+        last = self._after(len(self._changes)).network
+        return np.intersect1d(links, visible_links(last, absent))
+
+    def was_away_at_the_end(self, vantage: int) -> bool:
+        """Whether its uplink was dead for a whole minute of the round's last two."""
+        network, length_s = self.first.network, max(self._ended_s - self._began_s, 0)
+        uplinks = Uplinks(network.vantages, network.age)
+        starts_s = np.linspace(length_s - 2 * HELD_S, length_s - HELD_S, int(HELD_S) + 1)
+        return any(uplinks.down_throughout(vantage, at_s, at_s + HELD_S) for at_s in starts_s)
 
     def ever_up(self) -> Table:
         """By edge."""

@@ -1,5 +1,7 @@
 """Link recall, false links and false gaps."""
 
+from collections.abc import Collection
+
 import numpy as np
 
 from hopfleet.lab.audit.false_links import LinkJudge
@@ -23,7 +25,9 @@ _WITNESSES = """
 """
 
 
-def audit_links(map_: Published, history: History, examples: Examples) -> Links:
+def audit_links(
+    map_: Published, history: History, examples: Examples, absent: Collection[int] = ()
+) -> Links:
     """Only a link that was visible at both the start and the end of the round can be missed."""
     network, judge = map_.network, LinkJudge(map_, history)
     links = list(map_.rows("SELECT DISTINCT near, far, gap FROM links ORDER BY ALL"))
@@ -47,7 +51,7 @@ def audit_links(map_: Published, history: History, examples: Examples) -> Links:
     ends = [(map_.router(near), map_.interface(far)) for near, far in held if far in answered]
     found = link_keys(*np.array([end for end in ends if min(end) >= 0], np.int64).reshape(-1, 2).T)
 
-    visible = history.lasting_links()
+    visible = history.lasting_links(absent)
     by_address = _recall(visible, found)
     if network.real_graphs:
         visible, found = _pool_egresses(network, visible), _pool_egresses(network, found)

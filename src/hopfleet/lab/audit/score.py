@@ -4,7 +4,8 @@ import msgspec
 
 MAX_EXAMPLES = 20  # of each kind of mistake
 
-LEAST_LAST_HOPS = 0.999
+LEAST_LAST_HOPS, LEAST_IN_THE_WILD = 0.999, 0.995
+MOST_FIRST_DROPS, MOST_LATER_DROPS = 0.02, 0.003  # at unlisted tight routers, in the wild
 LEAST_LINK_RECALL = 0.99
 LEAST_PATH_ACCURACY, LEAST_ON_REAL_GRAPHS = 0.95, 0.92
 
@@ -141,6 +142,9 @@ class Score(msgspec.Struct):
     aliases: Aliases
     honesty: Honesty
     examples: dict[str, list[str]]
+    wild_gates: bool = False
+    first_round: bool = True
+    absent_vantages: int = 0  # that were down, and whose paths and own links do not count
 
     @property
     def false_silent_hops(self) -> int:
@@ -149,14 +153,21 @@ class Score(msgspec.Struct):
     def failures(self) -> list[str]:
         """The gates that the round missed."""
         least_accuracy = LEAST_ON_REAL_GRAPHS if self.real_graphs else LEAST_PATH_ACCURACY
+        least_last_hops = LEAST_IN_THE_WILD if self.wild_gates else LEAST_LAST_HOPS
+        most_drops = MOST_FIRST_DROPS if self.first_round else MOST_LATER_DROPS
+        tight = self.load.tight_drops
         gates = {
             "the emulator fell behind, so the run is void": not self.load.void,
-            "overruns": self.load.overruns == 0,
+            **(
+                {"drops at tight routers": not tight.part or tight.share < most_drops}
+                if self.wild_gates
+                else {"overruns": self.load.overruns == 0}
+            ),
             "overruns of configured budgets": self.load.overruns == self.load.overruns_tight,
             "overruns of listed routers": self.load.overruns_listed == 0,
             "Echo Requests": self.load.echo_overruns == 0,
             "targets accounted for": self.targets.accounted.share == 1,
-            "last hops": self.targets.last_hops.share >= LEAST_LAST_HOPS,
+            "last hops": self.targets.last_hops.share >= least_last_hops,
             "false last hops": self.targets.false_last_hops == 0,
             "wrong hops or endings": self.targets.wrong_ends == 0,
             "link recall": self.links.recall.share >= LEAST_LINK_RECALL,
@@ -178,6 +189,7 @@ class Score(msgspec.Struct):
             "round time": f"{self.round_s:,.1f} s, {floors:,.1f} times the floor",
             "probes": f"{load.probes:,}",
             **({"changes in mid-round": f"{load.changes:,}"} if load.changes else {}),
+            **({"absent vantages": f"{self.absent_vantages:,}"} if self.absent_vantages else {}),
             "hottest router": f"{load.hottest_requests:,} requests",
             "hot load": f"{load.hot_load:,} requests",
             "hottest core router": f"{pacing.core_replies:,} replies",

@@ -117,7 +117,8 @@ def _ends_at(map_: Published, state: Flows, vantage: int, prefix: int, address: 
     """
     layers = state.layers(vantage, prefix)
     steps = [step for layer in layers for step in layer]
-    if any(map_.network.blinding[step.router] for step in steps):
+    network = map_.network
+    if network.forwarder.lacks(vantage, prefix) or any(network.blinding[s.router] for s in steps):
         return False
     dark, routers = dark_ends(layers), map_.senders(address)
     return any(s.router in routers and s.interface is not None and s.onward in dark for s in steps)

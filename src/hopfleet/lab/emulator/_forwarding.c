@@ -12,7 +12,7 @@ enum { FORWARDS_EXPIRED = 1, ZEROES_LABEL = 2, REFUSES_UNUSED = 4096 };
 enum { DROPS_PROBES = 1, DROPS_TIME_EXCEEDED = 2, RESETS_HOP_LIMIT = 4, LISTED_ONLY = 8,
        REJECTS = 16, GUARDS = 32, BLINDS = 7 };
 enum { DARK, ANSWERS, UNREACHABLE, LOOP };
-enum { LISTED_HOST = 1, RESET_HOP_LIMIT = 64, ADDRESS_UNREACHABLE = 3 };
+enum { LISTED_HOST = 1, RESET_HOP_LIMIT = 64, ADDRESS_UNREACHABLE = 3, PROVIDER_HOP = 2 };
 enum { EXPIRED, DELIVERED, ARRIVED };
 enum { CALM, LOOPS, HAS_NO_ROUTE, SWALLOWS };
 
@@ -26,7 +26,7 @@ typedef struct {
     int32_t domain, first_edge, first_exit, end_edge, first_interface, interfaces;
     uint32_t salt;
     uint16_t quirks;
-    uint8_t hashed, source, filters, unused[27];
+    uint8_t hashed, source, filters, unused[35];
 } Router;
 
 typedef struct {
@@ -38,12 +38,13 @@ typedef struct {
 
 typedef struct {
     int32_t router, route;
-    uint8_t length, fate, code;
+    uint8_t length, fate, code, covered;
 } Prefix;
 
 typedef struct {
     int32_t edge, region;
     uint8_t address[16];
+    float lacking, unused[4];
 } Vantage;
 
 typedef struct {
@@ -86,8 +87,16 @@ static int find_prefix(Forwarder *self, const uint8_t *address) {
         Py_ssize_t middle = (low + high) / 2;
         if (starts[middle] <= top) low = middle + 1; else high = middle;
     }
-    if (!low || (top ^ starts[low - 1]) >> (64 - AT(Prefix, PREFIXES, low - 1)->length)) return -1;
-    return low - 1;
+    for (Py_ssize_t row = low - 1; row >= 0; row -= AT(Prefix, PREFIXES, row)->covered) {
+        if (!((top ^ starts[row]) >> (64 - AT(Prefix, PREFIXES, row)->length))) return row;
+        if (!AT(Prefix, PREFIXES, row)->covered) break;
+    }
+    return -1;
+}
+
+static int has_no_route(Forwarder *self, int vantage, int route) {
+    uint64_t hash = mix(mix(vantage + 1) + route);
+    return (hash & 0xFFFF) < AT(Vantage, VANTAGES, vantage)->lacking * 0x10000;
 }
 
 static int find_interface(Forwarder *self, const uint8_t *address) {
@@ -186,6 +195,7 @@ static PyObject *walk(Forwarder *self, PyObject *args) {
     if (!listed && to.fate <= ANSWERS && AT(Router, ROUTERS, to.router)->quirks & REFUSES_UNUSED)
         to.fate = UNREACHABLE, to.code = ADDRESS_UNREACHABLE;
     int dropping = DROPS_PROBES | (listed ? 0 : LISTED_ONLY) | (probed < 0 ? 0 : GUARDS), passed = 0;
+    int is_unrouted = probed < 0 && has_no_route(self, vantage, to.route);
     double delay_s = 0;
     for (int hop = 1, e = from->edge; hop <= MAX_HOPS; hop++) {
         const Edge *edge = AT(Edge, EDGES, e);
@@ -217,6 +227,8 @@ static PyObject *walk(Forwarder *self, PyObject *args) {
             if (!(router->filters & REJECTS)) break;
             stop = DELIVERED, fate = UNREACHABLE, code = 0;
         } else if (transient == HAS_NO_ROUTE) stop = DELIVERED, fate = UNREACHABLE, code = 0;
+        else if (hop >= PROVIDER_HOP && !last && is_unrouted)
+            stop = DELIVERED, fate = UNREACHABLE, code = 0;
         else if (last && !count) stop = DELIVERED;
         if (stop >= 0) {
             int interface = stop == ARRIVED ? probed : answering(self, edge, next, from->region);
@@ -293,6 +305,14 @@ static PyObject *locate(Forwarder *self, PyObject *args) {
     return Py_BuildValue("ii", find_prefix(self, address), find_interface(self, address));
 }
 
+static PyObject *lacks(Forwarder *self, PyObject *args) {
+    int vantage, prefix;
+    if (!PyArg_ParseTuple(args, "ii", &vantage, &prefix) || !in_range(vantage, ROWS(VANTAGES)) ||
+        !in_range(prefix, ROWS(PREFIXES)))
+        return NULL;
+    return PyBool_FromLong(has_no_route(self, vantage, AT(Prefix, PREFIXES, prefix)->route));
+}
+
 static void release(Forwarder *self) {
     for (int i = 0; i < TABLES; i++) PyBuffer_Release(&self->tables[i]);
     PyMem_Free(self->visits);
@@ -322,6 +342,7 @@ static PyMethodDef methods[] = {
     {"steps", (PyCFunction)steps, METH_VARARGS, NULL},
     {"spread", (PyCFunction)spread, METH_VARARGS, NULL},
     {"locate", (PyCFunction)locate, METH_VARARGS, NULL},
+    {"lacks", (PyCFunction)lacks, METH_VARARGS, NULL},
     {0},
 };
 

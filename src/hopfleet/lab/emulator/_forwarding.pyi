@@ -43,3 +43,6 @@ class Forwarder:
 
     def locate(self, address: bytes, /) -> tuple[int, int]:
         """The prefix and the interface that have this address, or -1."""
+
+    def lacks(self, vantage: int, prefix: int, /) -> bool:
+        """Whether the vantage's provider has no route to the prefix."""

@@ -7,6 +7,7 @@ order by as much as forward delays differ.
 import math
 import random
 from bisect import bisect_left, bisect_right, insort
+from collections import Counter
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from itertools import chain, repeat
@@ -182,6 +183,20 @@ class DrainedTokens(Tokens):
             super().take(self._next_s)
             self._next_s += self._rng.expovariate(self._others_rate)
         return super().take(at_s)
+
+
+class Windows:
+    """So many replies in each fixed window, however they bunch."""
+
+    __slots__ = ("_allowed", "_phase_s", "_used", "_window_s")
+
+    def __init__(self, rate: float, window_s: float, phase_s: float) -> None:
+        self._allowed, self._window_s, self._phase_s = rate * window_s, window_s, phase_s
+        self._used: Counter[float] = Counter()
+
+    def take(self, at_s: float) -> bool:
+        self._used[window := (at_s - self._phase_s) // self._window_s] += 1
+        return self._used[window] <= self._allowed
 
 
 class Meter:

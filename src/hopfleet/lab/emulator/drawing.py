@@ -56,6 +56,7 @@ class Drawing:
         self._sites: list[tuple[list[Step], str, list[Fate]]] = []
         self._detours: list[tuple[float, Step, Step]] = []
         self._traits: list[tuple[str, dict[str, Any]]] = []
+        self._uplinks: list[tuple[int, dict[str, float]]] = []
         self._gateways = [_numbered(access, n).split()[0] for n in range(vantages)]
         for n in range(vantages):
             self.link(_numbered(access, n))
@@ -106,6 +107,11 @@ class Drawing:
         self._traits.append((names, traits))
         return self
 
+    def set_vantage(self, vantage: int, **traits: float) -> Self:
+        """Give it values of `tables.VANTAGE`."""
+        self._uplinks.append((vantage, traits))
+        return self
+
     def routers(self, names: str) -> list[int]:
         found = []
         for name in names.split():
@@ -127,6 +133,9 @@ class Drawing:
             network.routers[trait] = value
         for names, traits in self._traits:
             _apply(network, self.routers(names), traits)
+        for vantage, values in self._uplinks:
+            for trait, amount in values.items():
+                network.vantages[trait][vantage] = amount
         anonymous = network.routers["first_interface"][
             network.routers["quirks"] & Quirk.ANONYMOUS != 0
         ]
@@ -169,7 +178,7 @@ class Drawing:
         for site, (_, last_hop, fates) in enumerate(self._sites):
             for n, fate in enumerate(fates):
                 code = 3 if fate in (Fate.UNREACHABLE, Fate.LATE_UNREACHABLE) else 0
-                rows.append((names.index(last_hop), site, 48, fate, code))
+                rows.append((names.index(last_hop), site, 48, fate, code, 0))
                 starts.append(SPACE | (site + 1) << _SITE_BITS | n << _PREFIX_BITS)
         routes = [(0, 0, False, PRIVATE_ASNS + site) for site in range(len(self._sites))]
         return {

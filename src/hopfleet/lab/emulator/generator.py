@@ -6,10 +6,11 @@ import numpy as np
 
 from hopfleet.core.addresses import parse
 from hopfleet.lab.emulator.interiors import build_interior
-from hopfleet.lab.emulator.internet import Interior, apportion, build_internet
+from hopfleet.lab.emulator.internet import Interior, build_internet, deal
+from hopfleet.lab.emulator.limiters import draw_unlisted_limits, tighten
 from hopfleet.lab.emulator.network import Network
 from hopfleet.lab.emulator.numbering import Numbered, number
-from hopfleet.lab.emulator.prefixes import announce
+from hopfleet.lab.emulator.prefixes import Announced, announce
 from hopfleet.lab.emulator.routing import all_distances, choose_exits
 from hopfleet.lab.emulator.shape import Shape
 from hopfleet.lab.emulator.tables import (
@@ -26,12 +27,13 @@ from hopfleet.lab.emulator.tables import (
     Tier,
     Ties,
 )
+from hopfleet.lab.emulator.uplinks import draw_uplinks
 from hopfleet.lab.emulator.wiring import Wiring
 from hopfleet.packets.wire import UDP
 
 ANONYMOUS_ADDRESSES = ("::", "fe80::1", "::ffff:10.0.0.1")
 UNIQUE_LOCAL = "fd00::1"
-LINUX_RATE, LINUX_BURST, UNREACHABLE_RATE = 1, 6, 1
+SLOW_DISCOVERY_S = 18.0
 PRIVATE_ASNS = 4_200_000_000
 LENGTH_SAMPLES = 300
 HOPS_TOLERANCE = 0.3
@@ -61,10 +63,12 @@ def finish(wiring: Wiring) -> Network:
     owned = min(round(len(core) * shape.inventory), int(len(routers) * MAX_INVENTORY))
     routers["inventory"][rng.choice(core, owned, replace=False)] = True
     announced.routes["asn"] = domains["asn"][announced.routes["domain"]]
-    _draw_unlisted_limits(routers, shape, rng.spawn(1)[0], core)
-    _draw_odd_sources(routers, announced.prefixes, shape, rng.spawn(1)[0])
-    refusing = _deal(len(routers), rng.spawn(1)[0], {True: shape.refusing_unused})
+    behind = np.bincount(announced.prefixes["router"], minlength=len(routers))
+    draw_unlisted_limits(routers, shape, rng.spawn(1)[0], core, behind)
+    _draw_odd_sources(routers, announced, shape, rng.spawn(1)[0])
+    refusing = deal(len(routers), rng.spawn(1)[0], {True: shape.refusing_unused})
     routers["quirks"][refusing > 0] |= int(Quirk.REFUSES_UNUSED)
+    _draw_slow_discovery(routers, announced.prefixes, shape, rng.spawn(1)[0])
     network = Network(
         shape,
         wiring.seed,
@@ -80,6 +84,7 @@ def finish(wiring: Wiring) -> Network:
         **vars(announced),
     )
     network = replace(network, vantages=_choose_vantages(network, rng))
+    draw_uplinks(network.vantages, shape, rng.spawn(1)[0])
     if shape.silent_hot_spots:
         routers["silent"][(network.router_loads() * network.core).argmax()] = True
         routers["silent"][np.bincount(network.prefixes["router"]).argmax()] = True
@@ -125,14 +130,8 @@ def _domains(wiring: Wiring, with_vantages: Table, rng: np.random.Generator) -> 
     domains["row"] = np.where(forwards, np.cumsum(forwards) - 1, -1)
     domains["asn"] = PRIVATE_ASNS + rng.permutation(len(domains))
     ties: dict[int, float] = {Ties.HASHED: shape.hashed_ties, Ties.NEAREST: shape.nearest_ties}
-    domains["ties"] = _deal(len(domains), rng, ties, Ties.RANKED)
+    domains["ties"] = deal(len(domains), rng, ties, Ties.RANKED)
     return domains
-
-
-def _deal(count: int, rng: np.random.Generator, shares: dict[int, float], rest: int = 0) -> Table:
-    """Values in exactly the given shares, in random order."""
-    weights = np.array([*shares.values(), max(0, 1 - sum(shares.values()))])
-    return rng.permutation(np.repeat([*shares, rest], apportion(count, weights, 0)))
 
 
 def _draw_forwarding(routers: Table, shape: Shape, rng: np.random.Generator) -> None:
@@ -146,45 +145,45 @@ def _draw_forwarding(routers: Table, shape: Shape, rng: np.random.Generator) -> 
         Hashed.SOURCE | Hashed.PORTS | Hashed.ICMP_HEADER: per_flow * 0.2,
         Hashed.SOURCE | Hashed.PORTS | Hashed.ICMP_HEADER | Hashed.LABEL: per_flow * 0.3,
     }
-    routers["hashed"] = _deal(len(routers), rng, hashed)
+    routers["hashed"] = deal(len(routers), rng, hashed)
 
 
 def _draw_answering(routers: Table, shape: Shape, rng: np.random.Generator) -> None:
     count = len(routers)
     routers["rate"], routers["burst"] = shape.rate, shape.burst
-    routers["silent"] = _deal(count, rng, {True: shape.silent})
+    routers["silent"] = deal(count, rng, {True: shape.silent})
     sources: dict[int, float] = {
         Source.LOOPBACK: shape.from_loopback,
         Source.TO_DESTINATION: shape.from_egress_to_destination,
         Source.TO_SOURCE: shape.from_egress_to_source,
     }
-    routers["source"] = _deal(count, rng, sources, Source.INGRESS)
+    routers["source"] = deal(count, rng, sources, Source.INGRESS)
     no_counter = 1 - shape.shared_fragment_counter
     fragments: dict[int, float] = {
         Fragments.SHARED_COUNTER: shape.shared_fragment_counter,
         Fragments.INTERFACE_COUNTER: no_counter * 0.15,
         Fragments.RANDOM: no_counter * 0.45,
     }
-    routers["fragments"] = _deal(count, rng, fragments, Fragments.NONE)
+    routers["fragments"] = deal(count, rng, fragments, Fragments.NONE)
     routers["echoes"] = (routers["fragments"] != Fragments.NONE) | (rng.random(count) < 0.5)
     replies: dict[int, float] = {
         PortReply.COMMON: shape.common_source,
         PortReply.PROBED: (1 - shape.common_source) * 0.6,
     }
-    routers["port_reply"] = _deal(count, rng, replies, PortReply.NONE)
+    routers["port_reply"] = deal(count, rng, replies, PortReply.NONE)
 
 
 def _draw_troubles(numbered: Numbered, shape: Shape, rng: np.random.Generator) -> Table:
     """Turn on what is off by default. Returns the interfaces that keep an address of their own."""
     routers, count = numbered.routers, len(numbered.routers)
-    tight = _deal(count, rng, {True: shape.tight_budgets}).astype(bool)
-    _tighten(routers, tight, shape)
+    tight = deal(count, rng, {True: shape.tight_budgets}).astype(bool)
+    tighten(routers, tight, shape)
     routers["inventory"] |= tight & shape.tight_listed
-    routers["drained"] = _deal(count, rng, {True: shape.drained})
+    routers["drained"] = deal(count, rng, {True: shape.drained})
     tunnels = rng.random(routers["domain"].max() + 1) < shape.mpls
     routers["mpls"] = tunnels[routers["domain"]] & (routers["first_exit"] == routers["end_edge"])
     dealt = ~(Quirk.AS_DESTINATION | Quirk.LOWERS_FIRST | Quirk.HOSTS_EXPIRE | Quirk.REFUSES_UNUSED)
-    routers["quirks"] = _deal(count, rng, dict.fromkeys(dealt, shape.odd_replies))
+    routers["quirks"] = deal(count, rng, dict.fromkeys(dealt, shape.odd_replies))
     routers["mpls"] |= routers["quirks"] == Quirk.BAD_EXTENSION
 
     anonymous = routers["quirks"] == Quirk.ANONYMOUS
@@ -196,29 +195,27 @@ def _draw_troubles(numbered: Numbered, shape: Shape, rng: np.random.Generator) -
     return np.setdiff1d(np.arange(len(numbered.owners)), loopbacks)
 
 
-def _tighten(routers: Table, which: Table, shape: Shape) -> None:
-    routers["rate"][which] = max(1, shape.rate / 10)
-    routers["burst"][which] = max(1, shape.burst // 2)
-
-
-def _draw_unlisted_limits(
-    routers: Table, shape: Shape, rng: np.random.Generator, core: Table
+def _draw_slow_discovery(
+    routers: Table, prefixes: Table, shape: Shape, rng: np.random.Generator
 ) -> None:
-    unlisted = np.setdiff1d(np.flatnonzero(~routers["inventory"]), core)
-    kinds = _deal(len(unlisted), rng, {1: shape.unlisted_tight, 2: shape.unlisted_per_source})
-    _tighten(routers, unlisted[kinds == 1], shape)
-    linux = unlisted[kinds == 2]
-    routers["per_source"][linux] = True
-    routers["rate"][linux], routers["burst"][linux] = LINUX_RATE, LINUX_BURST
-    limited = _deal(len(unlisted), rng, {UNREACHABLE_RATE: shape.unlisted_unreachables})
-    routers["unreachable_rate"][unlisted] = limited
+    """The wait is a trait of routers, but its share is one of refusals."""
+    late = prefixes["router"][prefixes["fate"] == Fate.LATE_UNREACHABLE]
+    refusers, counts = np.unique(late, return_counts=True)
+    left = shape.slow_discovery * len(late)
+    for n in rng.permutation(len(refusers)):
+        if counts[n] <= left:
+            routers["discovery_s"][refusers[n]], left = SLOW_DISCOVERY_S, left - counts[n]
 
 
 def _draw_odd_sources(
-    routers: Table, prefixes: Table, shape: Shape, rng: np.random.Generator
+    routers: Table, announced: Announced, shape: Shape, rng: np.random.Generator
 ) -> None:
+    prefixes = announced.prefixes
     plain = np.flatnonzero(routers["quirks"] == 0)
-    routers["quirks"][plain] = _deal(len(plain), rng, {Quirk.AS_DESTINATION: shape.odd_sources})
+    routers["quirks"][plain] = deal(len(plain), rng, {Quirk.AS_DESTINATION: shape.odd_sources})
     dark = np.flatnonzero(prefixes["fate"] == Fate.DARK)
+    if shape.dark_origins:  # which stay so
+        origins = announced.routes["domain"][prefixes["route"]]
+        dark = dark[np.isin(origins[dark], np.delete(origins, dark))]
     odd = Fate.ANSWERS_AS_SIBLING, Fate.ANSWERS_AS_STRANGER
-    prefixes["fate"][dark] = _deal(len(dark), rng, dict.fromkeys(odd, shape.odd_sources), Fate.DARK)
+    prefixes["fate"][dark] = deal(len(dark), rng, dict.fromkeys(odd, shape.odd_sources), Fate.DARK)

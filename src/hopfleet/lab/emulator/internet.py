@@ -24,6 +24,12 @@ def apportion(total: int, weights: Table, least: int) -> Table:
     return np.asarray(least + np.diff(bounds.astype(np.int64), prepend=0))
 
 
+def deal(count: int, rng: np.random.Generator, shares: dict[int, float], rest: int = 0) -> Table:
+    """Values in exactly the given shares, in random order."""
+    weights = np.array([*shares.values(), max(0, 1 - sum(shares.values()))])
+    return rng.permutation(np.repeat([*shares, rest], apportion(count, weights, 0)))
+
+
 def zipf(count: int, exponent: float) -> Table:
     return np.arange(1.0, count + 1) ** -exponent
 

@@ -23,9 +23,12 @@ from hopfleet.lab.emulator.shape import Shape
 from hopfleet.lab.emulator.tables import (
     FAILURE,
     FAR,
+    PREFIX,
     ROUTE,
     ROUTER,
     TROUBLE,
+    UNREACHABLES,
+    VANTAGE,
     Filter,
     Quirk,
     Relation,
@@ -34,7 +37,7 @@ from hopfleet.lab.emulator.tables import (
 )
 from hopfleet.packets.wire import UDP
 
-FORMAT = 2
+FORMAT = 3
 LOAD_SAMPLES = 4000  # flows that estimate which routers and links are busy
 _MANIFEST = "network.json"
 
@@ -141,9 +144,14 @@ class Network:
 
     @property
     def floor_s(self) -> float:
-        """The least time in which any fleet can measure every prefix's last hop."""
-        buckets = np.where(self.routers["per_source"], len(self.vantages), 1)
-        return float((self.prefixes_behind / (self.routers["rate"] * buckets)).max())
+        """The least time in which any fleet can measure every prefix's last hop and ending."""
+        routers, prefixes = self.routers, self.prefixes
+        rates = routers["rate"] * np.where(routers["per_source"], len(self.vantages), 1)
+        rates = np.where(self.mute, np.maximum(rates, self.shape.rate), rates)  # it holds up nobody
+        refusers = prefixes["router"][np.isin(prefixes["fate"], UNREACHABLES)]
+        limited = refusers[(routers["unreachable_rate"][refusers] > 0) & ~self.mute[refusers]]
+        refusing_s = np.bincount(limited, 1 / routers["unreachable_rate"][limited])
+        return float(max((self.prefixes_behind / rates).max(), refusing_s.max(initial=0)))
 
     def save(self, directory: Path) -> None:
         directory.mkdir(parents=True, exist_ok=True)
@@ -167,11 +175,12 @@ class Network:
         except (OSError, ValueError, msgspec.DecodeError) as error:
             raise InputError(f"{directory} holds no usable network: {error}") from None
         identity = manifest.shape, manifest.seed, manifest.age, manifest.real_graphs
+        if manifest.format < FORMAT:
+            records = {"routers": ROUTER, "routes": ROUTE, "prefixes": PREFIX, "vantages": VANTAGE}
+            arrays |= {n: require_fields(arrays[n], record) for n, record in records.items()}
         if manifest.format > 1:
             return cls(*identity, plan=manifest.plan, **arrays)
-        arrays["routers"] = require_fields(arrays["routers"], ROUTER)
-        arrays["routes"] = routes = require_fields(arrays["routes"], ROUTE)
-        routes["asn"] = arrays["domains"]["asn"][routes["domain"]]
+        arrays["routes"]["asn"] = arrays["domains"]["asn"][arrays["routes"]["domain"]]
         return cls(*identity, failures=np.zeros(0, FAILURE), **arrays).with_failures_planned()
 
     def with_failures_planned(self) -> "Network":

@@ -66,7 +66,8 @@ def number(wiring: Wiring) -> Numbered:
     vantages = np.zeros(len(wiring.vantages), VANTAGE)
     for n, router in enumerate(wiring.vantages):
         lan = interfaces.subnet(domain_of[router], 64)
-        vantages[n] = len(rows), wiring.places[router].region, list((lan + 0x100).to_bytes(16))
+        vantages["edge"][n], vantages["region"][n] = len(rows), wiring.places[router].region
+        vantages["address"][n] = list((lan + 0x100).to_bytes(16))
         gateway = interfaces.add(router, lan + 1)
         rows.append((-1, router, -1, gateway, -1, -1, SHORTEST_DELAY_S, 0, True, False))
 

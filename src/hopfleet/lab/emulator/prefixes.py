@@ -5,13 +5,14 @@ from dataclasses import dataclass
 import numpy as np
 
 from hopfleet.core.errors import InputError
-from hopfleet.lab.emulator.internet import apportion, zipf
+from hopfleet.lab.emulator.internet import apportion, deal, zipf
 from hopfleet.lab.emulator.shape import Shape
 from hopfleet.lab.emulator.tables import ANNOUNCEMENT, PREFIX, ROUTE, Fate, Relation, Table
 from hopfleet.lab.emulator.wiring import Wiring
 
 SPACE, SPACE_BITS = 0x3FFF << 48, 44  # 3fff::/20, as the top half of an address
 LENGTHS, LENGTH_SHARES = (44, 46, 48, 56), (0.08, 0.04, 0.84, 0.04)
+COVERED_BITS = 4
 
 
 @dataclass
@@ -79,19 +80,40 @@ def announce(wiring: Wiring, rng: np.random.Generator) -> Announced:
     if free >> SPACE_BITS:
         raise InputError("the prefixes do not fit into 3fff::/20")
     prefixes = np.concatenate(allocations, dtype=PREFIX)
-    _draw_fates(prefixes, wiring.shape, rng)
-    return Announced(
+    announced = Announced(
         prefixes,
         (SPACE + np.concatenate(starts)).astype(np.uint64),
         np.array(routes.routes, ROUTE),
         np.array(routes.announcements, ANNOUNCEMENT),
     )
+    _draw_fates(prefixes, announced.routes["domain"][prefixes["route"]], wiring.shape, rng)
+    if wiring.shape.nested:
+        _nest(prefixes, announced.starts, wiring.shape.nested, rng)
+    return announced
+
+
+def _nest(prefixes: Table, starts: Table, share: float, rng: np.random.Generator) -> None:
+    """The first prefix of an aligned block grows to cover the block, and keeps its target."""
+    sizes = np.uint64(1) << (64 - prefixes["length"] + COVERED_BITS).astype(np.uint64)
+    covers = rng.permutation(np.flatnonzero(starts % sizes == 0))
+    inside = np.searchsorted(starts, starts[covers] + sizes[covers]) - covers - 1
+    chosen = (inside > 0) & (np.cumsum(inside) - inside / 2 <= share * len(prefixes))
+    prefixes["length"][covers[chosen]] -= COVERED_BITS
+    for cover, count in zip(covers[chosen], inside[chosen], strict=True):
+        prefixes["covered"][cover + 1 : cover + 1 + count] = np.arange(1, count + 1)
 
 
 def _last_hops(wiring: Wiring) -> dict[int, Table]:
     """By origin AS, the last hop of each of its prefixes."""
     shape = wiring.shape
     origins = {n: domain for n, domain in enumerate(wiring.domains) if domain.weight}
+    by_weight = sorted(origins, key=lambda number: origins[number].weight)
+    most = min(len(origins), shape.prefixes) - 1
+    singles = {
+        number: np.array([wiring.rng.choice(origins.pop(number).access)])
+        for number in by_weight[: min(round(shape.single_prefix_origins * len(origins)), most)]
+    }
+    total = shape.prefixes - len(singles)
     routers, shares = [], []
     for domain in origins.values():
         routers.append(wiring.rng.sample(domain.access, len(domain.access)))
@@ -105,20 +127,20 @@ def _last_hops(wiring: Wiring) -> dict[int, Table]:
     for _ in range(50):
         weights = np.minimum(weights / weights.sum(), cap)
         weights[largest] = cap
-    counts = apportion(shape.prefixes, weights, 1 if shape.prefixes >= 4 * len(weights) else 0)
+    counts = apportion(total, weights, 1 if total >= 4 * len(weights) else 0)
     if counts.min() > 0:  # the floor of one came out of everybody's share
-        exact = np.maximum(weights / weights.sum() * shape.prefixes - 1, 0)
+        exact = np.maximum(weights / weights.sum() * total - 1, 0)
         top = weights >= cap * 0.999
-        counts[top] = min(round(cap * shape.prefixes), shape.prefixes // len(weights[top]))
-        counts[~top] = apportion(shape.prefixes - counts[top].sum(), exact[~top] + 1e-9, 1)
-    return {
+        counts[top] = min(round(cap * shape.prefixes), total // len(weights[top]))
+        counts[~top] = apportion(total - counts[top].sum(), exact[~top] + 1e-9, 1)
+    return singles | {
         number: np.repeat(own, counts[first : first + len(own)])
         for number, own, first in zip(origins, routers, firsts, strict=False)
         if counts[first : first + len(own)].any()
     }
 
 
-def _draw_fates(prefixes: Table, shape: Shape, rng: np.random.Generator) -> None:
+def _draw_fates(prefixes: Table, origins: Table, shape: Shape, rng: np.random.Generator) -> None:
     late = shape.unreachable * shape.late_unreachable
     odd = min(shape.odd_replies, (shape.unreachable - late) / 2)
     shares = {
@@ -133,7 +155,16 @@ def _draw_fates(prefixes: Table, shape: Shape, rng: np.random.Generator) -> None
     if shares[Fate.DARK] < -1e-9:
         raise InputError("the shares of answering, unreachable and looping targets exceed 1")
     counts = apportion(len(prefixes), np.array(list(shares.values())), 0)
-    prefixes["fate"] = fates = rng.permutation(np.repeat(list(shares), counts))
+    fates, is_mixed = prefixes["fate"], np.ones(len(prefixes), bool)
+    if shape.dark_origins or shape.looping_origins:
+        whole: dict[int, float] = {Fate.DARK: shape.dark_origins, Fate.LOOP: shape.looping_origins}
+        numbers, own = np.unique(origins, return_inverse=True)
+        given = deal(len(numbers), rng, whole, -1)[own]
+        is_mixed = given < 0
+        fates[~is_mixed] = given[~is_mixed]
+        left = np.maximum(counts - [np.count_nonzero(given == fate) for fate in shares], 1e-9)
+        counts = apportion(int(is_mixed.sum()), left, 0)
+    fates[is_mixed] = rng.permutation(np.repeat(list(shares), counts))
     codes = rng.choice((0, 1, 3, 6), len(prefixes))
     prefixes["code"] = np.select(
         [fates == Fate.UNREACHABLE, fates == Fate.LATE_UNREACHABLE], [codes, 3]

@@ -39,6 +39,8 @@ class Profile:
                 shape = shape.field()
             case "churn":
                 shape = replace(shape, churn_routes=0.02, churn_links=0.002)
+            case "internet":
+                shape = shape.internet()
             case "rough":
                 shape = shape.rough()
             case _:

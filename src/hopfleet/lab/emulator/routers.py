@@ -21,16 +21,18 @@ from hopfleet.lab.emulator.buckets import (
     DrainedTokens,
     Meter,
     Tokens,
+    Windows,
 )
 from hopfleet.lab.emulator.changes import Change
 from hopfleet.lab.emulator.course import Course
 from hopfleet.lab.emulator.network import Network
 from hopfleet.lab.emulator.tables import Fate, Filter, Fragments, PortReply, Quirk, Stop
+from hopfleet.lab.emulator.uplinks import Uplinks
 from hopfleet.packets.wire import ICMPV6, TCP, UDP
 
 PROTOCOLS = (UDP, ICMPV6, TCP, ICMPV6, ICMPV6)  # by Method
 PORT_UNREACHABLE = 4
-LATE_S = 3.0  # neighbour discovery gives up
+LATE_S = 3.0  # neighbour discovery gives up, on most routers
 SLOW_S = 1.2
 PATH_MTU_S = 600.0  # how long a router remembers a Packet Too Big
 HOST = -1
@@ -83,6 +85,8 @@ class _Traits(NamedTuple):
     unreachable_rate: float
     late_s: float
     inventory: bool
+    window_s: float
+    discovery_s: float
 
 
 class Routers:
@@ -96,7 +100,8 @@ class Routers:
         self._rng = random.Random(seed)
         self._lossy = set(np.flatnonzero(network.lossy_edges).tolist())
         self._probes = 0
-        self._buckets: dict[tuple[int, int], Tokens] = {}
+        self._buckets: dict[tuple[int, int], Tokens | Windows] = {}
+        self._uplinks = Uplinks(network.vantages, network.age)
         self._errors: dict[int, Meter] = {}
         self._echoes: dict[int, Meter] = {}
         self._fragmented: dict[int | Address, int] = {}
@@ -147,6 +152,25 @@ class Routers:
         self._probes, self._now_s = self._probes + 1, sent_s
         if sent_s >= self._due_s:
             self._advance(sent_s)
+        if vantage not in (uplinks := self._uplinks).troubled:
+            return self._forward(vantage, method, target, label, ports, hop_limit, sent_s)
+        if uplinks.is_down(vantage, since_s := sent_s - self._began_s):
+            return None
+        answer = self._forward(vantage, method, target, label, ports, hop_limit, sent_s)
+        if answer and not answer.lost:
+            answer.lost = not uplinks.passes(vantage, since_s + answer.rtt_s)
+        return answer
+
+    def _forward(
+        self,
+        vantage: int,
+        method: int,
+        target: Address,
+        label: int,
+        ports: int,
+        hop_limit: int,
+        sent_s: float,
+    ) -> Answer | None:
         shape, chance = self._shape, self._rng.random
         if (
             shape.blackout_s
@@ -204,6 +228,8 @@ class Routers:
                 self._diverted.append((router, answer.arrival_s))
         if stop != _EXPIRED or fate == _NO_ROUTE:
             _refuse(answer, fate, code)
+            if fate == Fate.LATE_UNREACHABLE:
+                answer.rtt_s += traits.discovery_s or LATE_S
             if traits.quirks & Quirk.LOWERS_FIRST and fate in _AFTER_LOWERING:
                 answer.quoted_hop_limit = max(hops_left - 1, 0)
         else:
@@ -293,16 +319,18 @@ class Routers:
 
     def _new_errors(self, router: int) -> Meter:
         traits = self._traits[router]
-        if traits.per_source or traits.unreachable_rate or traits.drained:
+        if traits.per_source or traits.unreachable_rate or traits.drained or traits.window_s:
             return self._new_meter(self._errors, router)
         self._errors[router] = bucket = Bucket(traits.rate, traits.burst)
         return bucket
 
-    def _tokens(self, router: int, which: int) -> Tokens:
+    def _tokens(self, router: int, which: int) -> Tokens | Windows:
         if (bucket := self._buckets.get((router, which))) is None:
             traits = self._traits[router]
             if which == _UNREACHABLES:
                 bucket = Tokens(traits.unreachable_rate, 1)
+            elif traits.window_s:
+                bucket = Windows(traits.rate, traits.window_s, traits.salt / 1000)
             elif others_rate := traits.rate * self._shape.drain * traits.drained:
                 bucket = DrainedTokens(traits.rate, traits.burst, others_rate, self._rng)
             else:
@@ -312,8 +340,8 @@ class Routers:
 
     def _new_meter(self, meters: dict[int, Meter], router: int) -> Meter:
         traits = self._traits[router]
-        # A limit for each source says nothing about the sum, so the default budget holds for that.
-        by_default = traits.per_source and not traits.inventory
+        # A limit for each source or window says nothing of one second's sum, so the default holds.
+        by_default = (traits.per_source or traits.window_s) and not traits.inventory
         meters[router] = meter = Meter(self._shape.rate if by_default else traits.rate)
         return meter
 
@@ -359,5 +387,3 @@ def _refuse(answer: Answer, fate: int, code: int) -> None:
     too_big = fate == Fate.PACKET_TOO_BIG
     answer.outcome, answer.code = Outcome.PACKET_TOO_BIG if too_big else Outcome.UNREACHABLE, code
     answer.need = TOKEN if too_big else UNREACHABLE_TOKEN
-    if fate == Fate.LATE_UNREACHABLE:
-        answer.rtt_s += LATE_S

@@ -12,6 +12,8 @@ from hopfleet.core.errors import InputError
 Share = Annotated[float, Meta(ge=0, le=1)]
 Seconds = Annotated[float, Meta(ge=0, le=1)]
 
+REAL_ORIGINS = 32_500  # ASes that announced IPv6 prefixes in January 2024
+
 
 class Shape(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     agents: Annotated[int, Meta(ge=1, le=10_000)] = 600
@@ -51,6 +53,8 @@ class Shape(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     engineered_origins: Share = 0.4  # of the multi-homed ones
     engineered_prefixes: Share = 0.25  # of such an origin's
     routing_classes: Annotated[int, Meta(ge=1, le=10)] = 1  # splits each announcement so often
+    single_prefix_origins: Share = 0.0  # the smallest ones
+    nested: Share = 0.0  # prefixes that lie inside another
 
     # Load balancing, as shares of routers. The others balance per flow.
     per_destination: Share = 0.25
@@ -60,7 +64,10 @@ class Shape(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     answering: Share = 0.10
     unreachable: Share = 0.15
     late_unreachable: Share = 0.3  # of the unreachable ones
+    slow_discovery: Share = 0.0  # of the late ones take 18 s, and not 3
     looping: Share = 0.03
+    dark_origins: Share = 0.0  # in which all targets are dark. They count toward the shares above
+    looping_origins: Share = 0.0
 
     # Routers. The others answer from the ingress interface.
     rate: Annotated[float, Meta(ge=1, le=1e9)] = 100.0
@@ -107,6 +114,15 @@ class Shape(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     unlisted_tight: Share = 0.0  # a tenth of the rate and half the burst
     unlisted_per_source: Share = 0.0  # 1 a second for each source, burst 6, as on older Linux
     unlisted_unreachables: Share = 0.0  # 1 Unreachable a second
+    unlisted_slow: Share = 0.0  # 1 a second in all
+    windowed: Share = 0.0  # of the unlisted tight ones count in windows of 10 s
+    last_hops_per_source: Share = 0.0  # at least so many of the last hops limit each source
+    # A last hop of over 300 prefixes has a tenth of the rate at least, one of over 3,000 all of it.
+    provisioned: bool = False
+    vantages_down: Share = 0.0  # at any time
+    down_s: Annotated[float, Meta(gt=0)] = 300.0  # for which each is down
+    faulty_vantages: Share = 0.0  # lack routes, police ICMPv6 or flap; at least one
+    wild_gates: bool = False  # the audit judges unlisted tight routers by their share of drops
 
     @property
     def has_churn(self) -> bool:
@@ -135,6 +151,41 @@ class Shape(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
             loss=0.01,
             odd_replies=0.004,
             odd_sources=0.004,
+        )
+
+    def internet(self) -> "Shape":
+        """The same size with tight routers, loss, change and faulty vantages all at once."""
+        has_whole_table = self.prefixes >= Shape().prefixes
+        return replace(
+            self,
+            origins=max(self.origins, REAL_ORIGINS * has_whole_table),
+            routing_classes=2,
+            single_prefix_origins=1 / 3,
+            nested=1 / 3,
+            answering=0.05,
+            slow_discovery=0.09,
+            dark_origins=1 / 3,
+            looping_origins=0.01,
+            silent=0.08,
+            shared_fragment_counter=0.15,
+            common_source=0.1,
+            loss=0.01,
+            churn_routes=0.01,
+            churn_links=0.001,
+            drained=0.05,
+            mpls=0.1,
+            odd_replies=0.001,
+            odd_sources=0.001,
+            unlisted_tight=0.27,
+            unlisted_per_source=0.04,
+            unlisted_unreachables=0.1,
+            unlisted_slow=0.04,
+            windowed=1 / 3,
+            last_hops_per_source=0.2,
+            provisioned=True,
+            vantages_down=0.03,
+            faulty_vantages=0.02,
+            wild_gates=True,
         )
 
     def changed(self, settings: Iterable[str]) -> "Shape":
@@ -179,4 +230,7 @@ SIZES = {
         peerings=1.0,
     ),
     "meridian": Shape(),
+    "continent": Shape(
+        agents=1_000, prefixes=20_000_000, routers=120_000, origins=20_000, largest_last_hop=0.002
+    ),
 }

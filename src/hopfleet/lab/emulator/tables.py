@@ -12,6 +12,7 @@ NO_GOAL = 0xFFFF
 FAR = 0xFFFF  # the distance to a goal that cannot be reached
 REGIONS = 4
 ALL_ROUTES = -1
+PROVIDER_HOP = 2  # where a vantage's missing routes show
 
 
 class Tier(IntEnum):
@@ -112,6 +113,9 @@ class Fate(IntEnum):
     ANSWERS_AS_STRANGER = 8  # or from one outside it
 
 
+UNREACHABLES = Fate.UNREACHABLE, Fate.LATE_UNREACHABLE, Fate.NO_ROUTE
+
+
 class Stop(IntEnum):
     """Why a packet went no further."""
 
@@ -162,6 +166,8 @@ ROUTER = _record(
     drained="?",
     mpls="?",
     inventory="?",
+    window_s="f4",  # it has no bucket, but allows `rate` times this in each such window
+    discovery_s="f4",  # after which it gives up on a neighbour; 0 for the usual 3 s
 )
 # One direction of a link. A vantage's edge has -1 for `near`, `egress`, `reverse` and `link`.
 EDGE = _record(
@@ -180,8 +186,18 @@ EDGE = _record(
 # `asn` is the origin that the fleet is told, or 0.
 ROUTE = _record(domain="i4", salt="u4", engineered="?", asn="u4")
 ANNOUNCEMENT = _record(route="i4", to="i4", prepends="u1")
-PREFIX = _record(router="i4", route="i4", length="u1", fate="u1", code="u1")
-VANTAGE = _record(edge="i4", region="i4", address="(16,)u1")
+# The prefix that covers this one lies `covered` rows before it; 0 for none.
+PREFIX = _record(router="i4", route="i4", length="u1", fate="u1", code="u1", covered="u1")
+VANTAGE = _record(
+    edge="i4",
+    region="i4",
+    address="(16,)u1",
+    lacking="f4",  # the share of routing classes that its second hop refuses
+    policer="f4",  # replies that get in, a second; 0 for all
+    down_s="f4",  # for which its uplink is dead, once in each period and first at the phase
+    period_s="f4",
+    phase_s="f4",
+)
 # By edge: the `Transient`, counted from 1, that a class's packets meet instead of taking it.
 TROUBLE = _record(route="i4", transient="u1")
 # A link that goes down so long after the first probe. Sorted by time.

@@ -1,6 +1,6 @@
 """What a perfect tracer would see, over all flows."""
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from functools import cache
 from typing import NamedTuple
 
@@ -8,10 +8,10 @@ import numpy as np
 
 from hopfleet.core.addresses import Address
 from hopfleet.lab.emulator.network import Network
-from hopfleet.lab.emulator.tables import Fate, Hashed, Quirk, Table
+from hopfleet.lab.emulator.tables import PROVIDER_HOP, UNREACHABLES, Fate, Hashed, Quirk, Table
 
 END = -1
-_REFUSED = Fate.UNREACHABLE, Fate.LATE_UNREACHABLE, Fate.NO_ROUTE, Fate.PACKET_TOO_BIG
+_REFUSED = *UNREACHABLES, Fate.PACKET_TOO_BIG
 
 
 class Step(NamedTuple):
@@ -27,11 +27,11 @@ def link_keys(near_routers: Table, far_interfaces: Table) -> Table:
     return np.asarray(near_routers.astype(np.int64) << 32 | far_interfaces)
 
 
-def visible_links(network: Network) -> Table:
+def visible_links(network: Network, absent: Collection[int] = ()) -> Table:
     """The `link_keys` of every link on some (vantage, prefix, flow) path, with both ends answering.
 
     Balancers hash independently and a flow may use any address of its prefix, so some flow takes
-    each combination of branches.
+    each combination of branches. The `absent` vantages see nothing.
     """
     edges, routers = network.edges, network.routers
     slots = np.concatenate([[0], np.cumsum(routers["interfaces"][edges["far"]], dtype=np.int64)])
@@ -39,9 +39,20 @@ def visible_links(network: Network) -> Table:
     queue = np.zeros(3 * len(edges) + 1, np.int32)
     spread = network.forwarder.spread
     classes = list(_distinct_prefixes(network))
-    for region in np.unique(network.vantages["region"]).tolist():
-        starts = network.vantages["edge"][network.vantages["region"] == region]
+    flows, lacks = Flows(network), network.forwarder.lacks
+    present = np.delete(np.arange(len(vantages := network.vantages)), list(absent))
+    for region in np.unique(vantages["region"]).tolist():
+        own = present[vantages["region"][present] == region]
+        lacking, all_starts = own[vantages["lacking"][own] > 0].tolist(), vantages["edge"][own]
         for prefixes in classes:
+            starts = all_starts
+            for vantage in (each for each in lacking if lacks(each, prefixes[0])):
+                starts = starts[starts != vantages["edge"][vantage]]
+                for prefix in prefixes:
+                    for step in flows.layers(vantage, prefix)[-1]:
+                        if step.interface is not None:
+                            first = routers["first_interface"][step.router]
+                            marks[slots[step.edge] + step.interface - first] = 1
             queue[: len(starts)] = starts
             count = spread(prefixes[0], region, True, queue, len(starts), slots, marks)
             for prefix in prefixes:  # which leave the borders at the queue's front
@@ -81,18 +92,22 @@ class Flows:
         self._address = cache(network.address)
 
     def layers(self, vantage: int, prefix: int) -> list[list[Step]]:
-        """A loop is not followed past the last hop, nor any flow past a router that blinds."""
+        """A loop is not followed past the last hop, nor any flow past a router that blinds or
+        that has no route for this vantage."""
         network = self.network
         start, region = network.vantages[["edge", "region"]][vantage].item()
         last_hop, steps = int(network.prefixes["router"][prefix]), network.forwarder.steps
         refuses = last_hop in self._refusing and network.prefixes["fate"][prefix] in _REFUSED
-        layers, edges = [], {start}
+        layers: list[list[Step]] = []
+        edges, is_unrouted = {start}, network.forwarder.lacks(vantage, prefix)
         while edges:
-            layer = []
+            layer, is_cut = [], is_unrouted and len(layers) + 1 == PROVIDER_HOP
             for edge in edges:
                 router = self._far[edge]
-                mute = self._mute[router] and not (refuses and router == last_hop)
-                last = router == last_hop or self._blinding[router]
+                mute = self._mute[router] and not (
+                    refuses if router == last_hop else is_cut and router in self._refusing
+                )
+                last = router == last_hop or self._blinding[router] or is_cut
                 for interface, onward in steps(edge, prefix, region):
                     layer.append(
                         Step(edge, router, None if mute else interface, END if last else onward)
