@@ -17,6 +17,7 @@ from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import Baseline, FlowHop
 from hopfleet.monitor.containment import ContainedProber
 from hopfleet.monitor.courses import Course
+from hopfleet.monitor.deliveries import Deliveries
 from hopfleet.monitor.ends import Ends
 from hopfleet.monitor.failures import FLAP_S
 from hopfleet.monitor.impact import Impact
@@ -65,7 +66,8 @@ class Monitor:
         self, host: Prober, chart: Chart, history: Iterable[Event], has_round: bool
     ) -> None:
         self._events: list[Event] = []
-        self._prober = prober = ContainedProber(host)
+        self._prober = ContainedProber(host)
+        self._deliveries = prober = Deliveries(self._prober)
         self._gate = gate = Gate(prober, chart.baseline, has_round)
         asker, samples, emit = Asker(gate, chart.wires, self._weigh), chart.samples, self._emit
         self._asker, strayed = asker, set[int]()
@@ -106,6 +108,12 @@ class Monitor:
     @property
     def is_watching(self) -> bool:
         return self._gate.prober.now < self._gate.sent_at + UNSENT_S
+
+    @property
+    def unwatched(self) -> dict[str, str]:
+        """By name: the vantages that have an agent and are of no use, and why."""
+        vantages = self._gate.baseline.job.vantages
+        return {vantages[each].name: "late" for each in self._deliveries.late}
 
     def conclude(self) -> Future[None]:
         """Take a last look at everything. Done once all that it has found is reported."""
