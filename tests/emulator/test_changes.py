@@ -14,7 +14,7 @@ from hopfleet.lab.emulator import SIZES, Change, Counters, Kind, Network, Router
 from hopfleet.lab.emulator.churn import plan_of
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.profiles import Profile
-from hopfleet.lab.emulator.tables import Fate
+from hopfleet.lab.emulator.tables import Fate, Quirk
 from tests.support.lab import tiny
 
 NETWORK = tiny(silent=0, per_packet=0, answering=1, unreachable=0, looping=0)
@@ -45,6 +45,23 @@ def test_a_link_fails_and_returns(tmp_path):
     counters = Counters.load(tmp_path / "counters.npz")
     assert counters.changes == (Change(Kind.LINK_DOWN, link, 5), Change(Kind.LINK_UP, link, 9))
     assert counters.failed_links == ()
+
+
+@pytest.mark.parametrize("quirks", [0, Quirk.CONNECTED])
+def test_a_drained_link_is_crossed_only_toward_its_own_subnet(quirks):
+    drawing = Drawing(1).link("core A B").sites("B last", 1, 1).reroute("A B", "A X B", 1e6)
+    routers = Routers(network := drawing.set("A B", quirks=quirks).network())
+    (a, b), edges = drawing.routers("A B"), network.edges
+    (edge,) = edges[(edges["near"] == a) & (edges["far"] == b)]
+
+    def way(target):
+        return "".join(drawing.names[it.router] for it in routers.network.path(0, target)[3:6])
+
+    routers.change(Change(Kind.METRIC, int(edge["link"]), cost=100), 1)
+    assert way(network.target(0)) == "AXB" and not routers.counters().failed_links
+    assert way(network.address(edge["ingress"])) == ("AB" if quirks else "AXB")
+    routers.change(Change(Kind.LINK_DOWN, int(edge["link"])), 2)
+    assert way(network.address(edge["ingress"])) == ("" if quirks else "AXB")
 
 
 def test_a_class_moves_from_provider_to_provider_and_no_other_does():

@@ -8,7 +8,7 @@
 enum { MAX_BRANCHES = 16, MAX_HOPS = 255, NO_GOAL = 0xFFFF, ICMPV6 = 58 };
 enum { HASH_SOURCE = 1, HASH_LABEL = 2, HASH_PORTS = 4, HASH_ICMP_HEADER = 8, HASH_PACKET = 16 };
 enum { INGRESS, LOOPBACK, TO_DESTINATION, TO_SOURCE };
-enum { FORWARDS_EXPIRED = 1, ZEROES_LABEL = 2, REFUSES_UNUSED = 4096 };
+enum { FORWARDS_EXPIRED = 1, ZEROES_LABEL = 2, REFUSES_UNUSED = 4096, CONNECTED = 32768 };
 enum { DROPS_PROBES = 1, DROPS_TIME_EXCEEDED = 2, RESETS_HOP_LIMIT = 4, LISTED_ONLY = 8,
        REJECTS = 16, GUARDS = 32, BLINDS = 7 };
 enum { DARK, ANSWERS, UNREACHABLE, LOOP };
@@ -153,6 +153,25 @@ static int answering(Forwarder *self, const Edge *edge, int next, int region) {
     return router->first_interface;
 }
 
+/* The edge into an interface whose link is routed as a subnet, or -1. */
+static int connected_edge(Forwarder *self, int interface) {
+    const Router *owner = AT(Router, ROUTERS, *AT(int32_t, OWNERS, interface));
+    for (int e = owner->first_edge; owner->quirks & CONNECTED && e < owner->end_edge; e++)
+        if (AT(Edge, EDGES, e)->egress == interface) return AT(Edge, EDGES, e)->reverse;
+    return -1;
+}
+
+/* The end of that link which is nearer to a router. Outside their AS, that is the owner. */
+static int nearer_end(Forwarder *self, const Edge *link, int router) {
+    int own = AT(Router, ROUTERS, router)->domain;
+    if (own != AT(Router, ROUTERS, link->near)->domain || own != AT(Router, ROUTERS, link->far)->domain)
+        return link->far;
+    const Domain *domain = AT(Domain, DOMAINS, own);
+    int first = domain->first_router, size = domain->routers;
+    const uint16_t *to = AT(uint16_t, DISTANCES, domain->first_distance + router - first);
+    return to[(link->near - first) * size] < to[(link->far - first) * size] ? link->near : link->far;
+}
+
 static int transient_on(Forwarder *self, int edge, const Prefix *to) {
     if (edge < 0 || edge >= ROWS(TROUBLES)) return CALM;
     const Trouble *trouble = AT(Trouble, TROUBLES, edge);
@@ -188,6 +207,8 @@ static PyObject *walk(Forwarder *self, PyObject *args) {
         to.router = *AT(int32_t, OWNERS, probed);
         to.route = AT(Router, ROUTERS, to.router)->domain;
     }
+    int owner = to.router, onto = probed < 0 ? -1 : connected_edge(self, probed);
+    if (onto >= 0 && !AT(Edge, EDGES, onto)->up) Py_RETURN_NONE;
     const Vantage *from = AT(Vantage, VANTAGES, vantage);
     uint64_t destination = mix(mix(big_endian(target)) + big_endian(target + 8));
     int listed = probed >= 0 || (big_endian(target) == *AT(uint64_t, STARTS, prefix) &&
@@ -201,7 +222,10 @@ static PyObject *walk(Forwarder *self, PyObject *args) {
         const Edge *edge = AT(Edge, EDGES, e);
         const Router *router = AT(Router, ROUTERS, edge->far);
         delay_s += edge->delay_s;
-        int count = branches(self, edge, &to, found), next = count ? found[0] : -1;
+        if (onto >= 0) to.router = nearer_end(self, AT(Edge, EDGES, onto), edge->far);
+        int count = branches(self, edge, &to, found);
+        if (onto >= 0 && edge->far == AT(Edge, EDGES, onto)->near) count = 1, found[0] = onto;
+        int next = count ? found[0] : -1;
         if (count > 1) {
             int transport = protocol == ICMPV6 ? HASH_ICMP_HEADER : HASH_PORTS;
             uint64_t hash = mix(destination + router->salt);
@@ -220,7 +244,7 @@ static PyObject *walk(Forwarder *self, PyObject *args) {
             Py_XDECREF(step);
             if (failed) return NULL;
         }
-        int stop = -1, last = edge->far == to.router, fate = last ? to.fate : 0, code = to.code;
+        int stop = -1, last = edge->far == owner, fate = last ? to.fate : 0, code = to.code;
         if (last && probed >= 0) stop = ARRIVED;
         else if (hop >= hop_limit && !(router->quirks & FORWARDS_EXPIRED)) stop = EXPIRED;
         else if (router->filters & dropping) {

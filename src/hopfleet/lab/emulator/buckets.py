@@ -62,7 +62,8 @@ class Counters:
     @property
     def failed_links(self) -> tuple[int, ...]:
         """Those that have failed, and not returned."""
-        last = {change.subject: change.kind for change in self.changes if change.is_of_link}
+        kinds = Kind.LINK_DOWN, Kind.LINK_UP
+        last = {change.subject: change.kind for change in self.changes if change.kind in kinds}
         return tuple(link for link, kind in last.items() if kind is Kind.LINK_DOWN)
 
     @property

@@ -8,6 +8,7 @@ import msgspec
 class Kind(StrEnum):
     LINK_DOWN = "link_down"
     LINK_UP = "link_up"
+    METRIC = "metric"  # a link inside an AS gets this `cost`, both ways
     REROUTED = "rerouted"  # the class is now announced through one other provider
     UNREACHABLE = "unreachable"  # the class's origin withdraws all its routes
     REACHABLE = "reachable"
@@ -27,6 +28,7 @@ class Change(msgspec.Struct, frozen=True):
     at_s: float = 0.0  # in a plan, after the first probe; in the log, by the emulator's clock
     transient: Transient | None = None
     transient_s: float = 0.0
+    cost: int = 0
 
     def __str__(self) -> str:
         subject = f"{'link' if self.is_of_link else 'class'} {self.subject}"
@@ -35,7 +37,7 @@ class Change(msgspec.Struct, frozen=True):
 
     @property
     def is_of_link(self) -> bool:
-        return self.kind in (Kind.LINK_DOWN, Kind.LINK_UP)
+        return self.kind in (Kind.LINK_DOWN, Kind.LINK_UP, Kind.METRIC)
 
     @property
     def settled_s(self) -> float:

@@ -183,6 +183,7 @@ def _draw_troubles(numbered: Numbered, shape: Shape, rng: np.random.Generator) -
     tunnels = rng.random(routers["domain"].max() + 1) < shape.mpls
     routers["mpls"] = tunnels[routers["domain"]] & (routers["first_exit"] == routers["end_edge"])
     dealt = ~(Quirk.AS_DESTINATION | Quirk.LOWERS_FIRST | Quirk.HOSTS_EXPIRE | Quirk.REFUSES_UNUSED)
+    dealt &= ~Quirk.CONNECTED
     routers["quirks"] = deal(count, rng, dict.fromkeys(dealt, shape.odd_replies))
     routers["mpls"] |= routers["quirks"] == Quirk.BAD_EXTENSION
 

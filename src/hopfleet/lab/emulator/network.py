@@ -193,19 +193,23 @@ class Network:
     def without_link(self, link: int) -> "Network":
         """The network after a redundant link has failed and routing has converged."""
         after = replace(self, edges=self.edges.copy(), distances=self.distances.copy())
-        for table, index, values in self.link_rows(link, False, self):
+        for table, index, values in self.link_rows(link, "up", False, self):
             getattr(after, table)[index] = values
         return after
 
-    def link_rows(self, link: int, up: bool, original: "Network") -> Iterator[tuple[str, Any, Any]]:
-        """The table, index and new values of all that changes when a link fails or returns."""
+    def link_rows(
+        self, link: int, column: str, value: int, original: "Network"
+    ) -> Iterator[tuple[str, Any, Any]]:
+        """The table, index and new values of all that changes with a link's `up` or `cost`."""
         ends = np.flatnonzero(self.edges["link"] == link)
         if len(ends) != 2 or not self.edges["redundant"][ends].all():
             raise InputError(f"link {link} is not a redundant link of this network")
-        edges = self.edges.copy()
-        edges["up"][ends] = up
+        edges, domains = self.edges.copy(), self.routers["domain"][self.edges["near"][ends]]
+        if column == "cost" and not (domains[0] == domains[1] and 0 < value < FAR):
+            raise InputError(f"link {link} cannot have the cost {value}")
+        edges[column][ends] = value
         yield "edges", ends, edges[ends]
-        for domain in self.domains[np.unique(self.routers["domain"][edges["near"][ends]])]:
+        for domain in self.domains[np.unique(domains)]:
             rows = domain_distances(domain, self.routers, edges).ravel()
             own = slice(domain["first_distance"], domain["first_distance"] + len(rows))
             rows[original.distances[own] == FAR] = FAR  # a drawn route keeps to its chain

@@ -43,7 +43,9 @@ class Patched:
         """Apply each before asking for the next."""
         network, subject = self.network, change.subject
         if change.is_of_link:
-            rows = network.link_rows(subject, change.kind is Kind.LINK_UP, self._original)
+            is_up = change.kind is Kind.LINK_UP
+            new = ("cost", change.cost) if change.kind is Kind.METRIC else ("up", is_up)
+            rows = network.link_rows(subject, *new, self._original)
             # A single domain withdraws an origin from these very distances.
             gone = self._withdrawn if len(network.domains) == 1 else ()
             stay = [self._withdrawal(network.classes_of_origin(each)) for each in gone]

@@ -68,6 +68,8 @@ class Quirk(IntFlag):
     LOWERS_FIRST = 1024  # as Linux does, before it seeks a neighbour or applies a `reject` rule
     HOSTS_EXPIRE = 2048  # those behind it say Time Exceeded to a hop limit of 1
     REFUSES_UNUSED = 4096  # at once, all addresses of a prefix but a target that answers or is dark
+    # Its links' addresses are routed to the link's nearer end, and vanish while that is down.
+    CONNECTED = 32768
 
 
 class Filter(IntFlag):
