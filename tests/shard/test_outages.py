@@ -1,9 +1,11 @@
 """Rounds that most agents leave for a while, in virtual time."""
 
 import math
+from dataclasses import replace
 
 import pytest
 
+from hopfleet.coordinator.status import awaiting
 from hopfleet.core.job import Settings
 from hopfleet.lab.emulator import Routers
 from hopfleet.lab.emulator.drawing import Drawing
@@ -97,3 +99,29 @@ def test_a_pause_does_not_count_as_waiting_for_agents():
     assert run(0, 1_000, authority_until=0) == 0
     assert run(1_000, 1_200, math.inf) == 0
     assert run(1_200, 1_600, math.inf) == len(job.targets)
+
+
+@pytest.mark.parametrize("at_s", [0, 0.1, 1.5])
+def test_a_round_waits_for_most_of_the_last_maps_agents(tmp_path, network, whole, at_s):
+    incidents = tuple(Incident(at_s, Mishap.CRASH, "agent", n, 200) for n in (1, 2, 3))
+    told = {}
+    result = Round(
+        network,
+        network.job(),
+        tmp_path,
+        previous_map=whole.run.map_dir,
+        conditions=Conditions(incidents=incidents),
+        progress=lambda now, statuses: told.update({round(now): awaiting(statuses)}),
+    )
+    assert not result.check_promises().run.manifest.partial
+    assert "v001 and 2 more" in told[100] and not told[max(told)]
+
+
+@pytest.mark.parametrize(("away", "departed"), [((2, 3), ()), ((1, 2, 3), (2, 3))])
+def test_not_for_half_of_them_or_for_removed_ones(tmp_path, network, whole, away, departed):
+    conditions = Conditions(
+        incidents=tuple(Incident(0, Mishap.CRASH, "agent", n, 1e6) for n in away)
+    )
+    job = replace(network.job(), departed=departed)
+    result = Round(network, job, tmp_path, previous_map=whole.run.map_dir, conditions=conditions)
+    assert result.run.finished

@@ -34,7 +34,7 @@ class Session:
         self._random = random
         self._asked_at = -math.inf
         self._settled_at = math.inf
-        self._delay_s = 0.0
+        self._delay_s = self._return_s = 0.0
         self._beat_s = FIRST_BEAT_S
         self._rest_s = 0.0  # beyond a beat, once a shard that rests has answered the last Ask
         self._epoch, self._id, self._heard = NO_EPOCH, random.getrandbits(63), 0
@@ -70,6 +70,7 @@ class Session:
             results,
             self._delay_s,
             self.clock.doubt_s if now >= self._settled_at else math.inf,
+            self._return_s,
         )
 
     def accept(
@@ -92,6 +93,7 @@ class Session:
         self.clock.observe(grant.asked_at, grant.heard_at, grant.clock + held_s, now)
         delay_s = now - self.clock.offset_s - grant.clock - min(held_s, grant.spare_s)
         self._delay_s = max(delay_s, self._delay_s * _DELAY_DECAY)
+        self._return_s = grant.heard_at + self.clock.offset_s - grant.asked_at
         if self._asked_at < self._settled_at:
             wait_s = SETTLING_ASK_S if self.clock.doubt_s > GOOD_DOUBT_S else 0.0
             self.ask_at = min(self.ask_at, now + wait_s)
@@ -115,4 +117,4 @@ class Session:
         self._epoch, self._id = epoch, self._random.getrandbits(63)
         self._sent = self._saved = 0
         self.clock, self._settled_at, self.ask_at = ShardClock(), now + SETTLE_S, now
-        self._delay_s = 0.0
+        self._delay_s = self._return_s = 0.0

@@ -145,7 +145,7 @@ def map_(
     def announce(map: Manifest) -> None:
         line.erase()
         if map.is_empty:
-            return print(f"Round {map.version} traced nothing: {map.missing}.", flush=True)
+            return print(f"Round {map.version} {map.emptiness}: {map.missing}.", flush=True)
         print(
             f"Map {map.version} is in {out}: {map.traced:,} of {map.targets:,} targets traced, "
             f"{map.links:,} linked address pairs, {map.probes:,} probes."

@@ -10,6 +10,8 @@ from contextlib import AsyncExitStack
 from itertools import chain
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from hopfleet.coordinator.catalogue import Catalogue
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.state import State
@@ -19,8 +21,9 @@ from hopfleet.core.job import Job
 from hopfleet.maps.build import build
 from hopfleet.maps.limits import FILE as LIMITS
 from hopfleet.maps.limits import read_limits
-from hopfleet.maps.manifest import Manifest, read_manifest
+from hopfleet.maps.manifest import Manifest, read_manifest, write_manifest
 from hopfleet.maps.reader import Map
+from hopfleet.maps.succession import lacking
 from hopfleet.planner.probing import Row
 from hopfleet.shard.notebook import to_findings
 from hopfleet.store import Lost, NotKept, Store
@@ -73,12 +76,24 @@ async def publish(config: Config, replica: str, epoch: int, state: State) -> Man
 
     def make(directory: Path, drafted: Callable[[], None]) -> None:
         made = build(job, findings, directory, round.number, *times, cancelled, drafted)
+        # A cancel, or a run of `hopfleet map`, is the operator's word that any map will do.
+        if made.partial and not (made.is_empty or cancelled or round.number == config.only_round):
+            comparing = asyncio.run_coroutine_threadsafe(_lacking(made, job, store, state), loop)
+            if lack := comparing.result():
+                write_manifest(directory, replace(made, held_back=lack))
         assert made.is_empty or not round.unbuilt, "it must not become the latest"
         log.info("map %d was built in %.1f s", round.number, time.monotonic() - began)
 
+    loop = asyncio.get_running_loop()
     await build_and_copy(store, round.number, epoch, config.data / replica / "building", make)
     async with store.open_map(round.number) as published:  # an earlier builder's may stand
         return read_manifest(published)
+
+
+async def _lacking(made: Manifest, job: Job, store: Store, state: State) -> str | None:
+    async with AsyncExitStack() as held:
+        last = await last_map(store, await Catalogue(store).model(state.manifest), held)
+        return lacking(made, job, Map(last, lazy=True)) if last else None
 
 
 async def _with_last_limits(batches: Batches, store: Store, state: State) -> Iterable[Findings]:

@@ -118,7 +118,7 @@ class Leader:
                 reload = partial(loading.revise, source=source)
                 kept = await self._kept() if source else ()
                 change, loaded = await self._revise(replace(self._state, kept=kept), reload)
-                await self._change(change)
+                await self._change(lambda state: replace(change(state), is_reloaded=True))
                 source, notes = loaded.source, loaded.notes
             await self._spread_inputs()
         else:
@@ -367,7 +367,8 @@ class Leader:
             if unless_paused and self._state.paused:
                 return
             change = await self._adopt(loaded, before)
-            await self._change(lambda state: replace(change(state), round=round, stuck=None))
+            begun = partial(replace, round=round, stuck=None, is_reloaded=False)
+            await self._change(lambda state: begun(change(state)))
         log.info("round %d has started, with %d shards", round.number, round.shards)
 
     async def _adopt(self, loaded: loading.Loaded, before: State) -> Callable[[State], State]:

@@ -24,6 +24,7 @@ from hopfleet.coordinator.copies import Edit, Survey, Unchosen, fingerprint, loo
 from hopfleet.coordinator.detours import Route
 from hopfleet.coordinator.forecast import forecast
 from hopfleet.coordinator.machines import Machine
+from hopfleet.coordinator.shrinkage import losses
 from hopfleet.coordinator.state import Phase, Round, State
 from hopfleet.coordinator.stored_set import with_newcomers
 from hopfleet.core.blocklist import Blocklist
@@ -44,6 +45,8 @@ STAGE_TIMEOUT_S = 600.0
 SETTLE_S = 10.0  # for which files must have been left alone, unless a reload vouches for them
 MEMORY = "/dev/shm"
 MAX_REPLACED = 10_000  # blocklists. An agent that has missed more keeps its blocks, and says so
+
+_IF_MEANT = "if that is meant, run `hopfleet round reload`"
 
 log = logging.getLogger(__name__)
 
@@ -287,7 +290,12 @@ class _Loader:
             self._config.replica(source)  # refuses a name that no replica has
         if self._config.source is None:  # all replicas are on this machine, with one set of files
             job = self._config.job.load()
-            return Wanted(job, self._replica, _lifting(lifted(saved, job)) if saved else ())
+            is_first = not self._state.has_made(self._config.only_round or 0)  # of `hopfleet map`
+            is_meant = asked or is_first or self._state.is_reloaded
+            lost = losses(saved, job) if saved else []
+            if lost and not is_meant:
+                raise InputError(f"the files would {'; '.join(lost)}: {_IF_MEANT}")
+            return Wanted(job, self._replica, _lifting(lifted(saved, job) + lost) if saved else ())
         standing = saved.standing if saved else None
         survey = await self.survey(standing, source, is_urgent=asked and not self._state.unchecked)
         if source and source not in survey.complete:
@@ -312,14 +320,17 @@ class _Loader:
         source = self._replica if self._replica in edit.holders else edit.holders[0]
         job = await self._take(source, survey.copies[source], asked)
         lifts = lifted(saved, job) if saved else []
-        if lifts and (edit.doubt or not asked):
-            advice = edit.doubt or "if that is meant, run `hopfleet round reload`"
-            raise InputError(f"the files on {source} would {'; '.join(lifts)}: {advice}")
+        lost = losses(await self._whole(saved) or saved, job) if saved else []
+        if (lifts and edit.doubt) or (lifts + lost and not asked):
+            advice = edit.doubt or _IF_MEANT
+            raise InputError(f"the files on {source} would {'; '.join(lifts + lost)}: {advice}")
         job = dataclasses.replace(job, standing=survey.renewed(job.standing, lifts=bool(lifts)))
         job = dataclasses.replace(job, blocklist_edition=_edition(saved, job, kept))
         lifts += [f"let agents drop their block of {each}" for each in kept]
         is_as_before = is_misread and saved and not (lifts or lifted(job, saved))
-        return Wanted(job, None if is_as_before else source, _lifting(lifts) + _left(survey, job))
+        return Wanted(
+            job, None if is_as_before else source, _lifting(lifts + lost) + _left(survey, job)
+        )
 
     async def _whole(self, saved: Job) -> Job | None:
         if not (saved.standing and saved.standing.whole):

@@ -34,6 +34,9 @@ def status(fleet: FleetStatus) -> Iterator[str]:
         ("agents", agents if fleet.agents else "no shard has reported"),
     ]
     yield from table(rows, indent="")
+    if troubled := [(agent.name, agent.trouble) for agent in fleet.agents if agent.trouble]:
+        yield f"\nagents in trouble: {len(troubled):,}"
+        yield from table(troubled[:MAX_ROWS])
     yield "\nreplicas"
     yield from table(
         (r.name, r.state, r.release or "", _room(r), "leader" * r.leader, _shards(r.shards))

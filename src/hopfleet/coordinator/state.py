@@ -95,6 +95,7 @@ class State(msgspec.Struct, frozen=True):
     round: Round | None = None  # the latest
     manifest: Manifest | None = None  # of the latest map, abridged
     empty: int = 0  # the last round, if it traced nothing and so left `manifest` as it was
+    held_back: str = ""  # or what it lacked of that map
     revision: int = 0  # changes when shards have to read the job again
     paused: bool = False
     pause: Pause = Pause()  # the last order that `paused` has followed
@@ -113,6 +114,7 @@ class State(msgspec.Struct, frozen=True):
     problem: str | None = None  # why the last round that was due did not start
     schedule: Schedule | None = None  # from the inputs in force; it overrules the replica's own
     stands_by: bool = False  # for live traces, even before the first round
+    is_reloaded: bool = False  # since the last round began
 
     @property
     def version(self) -> int:
@@ -150,7 +152,13 @@ class State(msgspec.Struct, frozen=True):
             return f"round {self.round.number} gets no whole map: {self.round.unbuilt}"
         if not self.empty:
             return None
-        return f"round {self.empty} traced nothing, so map {self.version} stays the latest"
+        stays = f"so map {self.version} stays the latest"
+        if self.held_back:
+            return (
+                f"round {self.empty} lacks {self.held_back}, {stays}: mend that and start a round, "
+                "or take what is gone out of the inputs and run `hopfleet round reload`"
+            )
+        return f"round {self.empty} traced nothing, {stays}"
 
     @property
     def failure(self) -> str | None:
@@ -209,7 +217,7 @@ class State(msgspec.Struct, frozen=True):
         round = Round(manifest.version, Phase.PUBLISHED, manifest.started)
         state = replace(self, round=round, stuck=None)
         if self.manifest and latest_of([manifest, self.manifest]) is not manifest:
-            return replace(state, empty=round.number)
+            return replace(state, empty=round.number, held_back=manifest.held_back or "")
         named = dict(islice(manifest.missing.vantages.items(), NAMED_VANTAGES))
         abridged = replace(manifest, missing=replace(manifest.missing, vantages=named))
         return replace(state, manifest=abridged, empty=0)

@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from hopfleet.coordinator import calls, pace
 from hopfleet.coordinator.config import Replica
 from hopfleet.coordinator.crew import relays_among
-from hopfleet.coordinator.state import KEEPER, LEADER, STANDBY, Phase, Round, State
+from hopfleet.coordinator.state import KEEPER, LEADER, STANDBY, Phase, Round, State, Tally
 from hopfleet.coordinator.tallies import Tallies
 from hopfleet.coordinator.view import ASK_TIMEOUT_S, REFRESH_S, View
 from hopfleet.core.reports import RouterLoad, ShardStatus
@@ -120,6 +120,7 @@ async def gather_status(view: View) -> FleetStatus:
     alive = {name for shard in shards for name in shard.agents}
     deaf = {name for shard in shards for name in shard.deaf}
     blind = {name for shard in shards for name in shard.blind}
+    told, marks = troubles(shards), _marks(shards)
     now, every_s = time.time(), (state.schedule or config.schedule).every_s
     return FleetStatus(
         time=now,
@@ -127,14 +128,22 @@ async def gather_status(view: View) -> FleetStatus:
         round=round_status(state, shards, view.tallies, now, every_s),
         next_round=state.next_start(every_s) or None,
         paused=state.paused,
-        problem=_problem(state, replicas, healths)
+        problem="; ".join(filter(None, [_problem(state, replicas, healths), awaiting(shards)]))
         or flapping(shards)
         or _unfit(crew)
         or _unwatched(state, reports)
-        or _unmapped(state, reports, alive),
+        or _unmapped(state, reports, alive)
+        or _first({name: why for name, why in told.items() if name not in alive}),
         share=reports[0].share if reports else config.job.share,
         agents=[
-            AgentStatus(name, name in alive, name in deaf, name in blind, releases.get(name))
+            AgentStatus(
+                name,
+                name in alive,
+                name in deaf,
+                name in blind,
+                releases.get(name),
+                told.get(name) or marks.get(name),
+            )
             for each in reports[:1]
             for name in each.vantages
         ],
@@ -207,6 +216,45 @@ def flapping(shards: Sequence[ShardStatus]) -> str | None:
     return f"agents keep restarting or losing touch within seconds: {_some(names)}"
 
 
+def awaiting(shards: Sequence[ShardStatus]) -> str | None:
+    if not (
+        names := sorted({name for shard in shards if not shard.done for name in shard.awaited})
+    ):
+        return None
+    return (
+        f"most agents are away, so the round waits until half are back: {_some(names)}. To go on "
+        "without them, take them out of the vantages file and run `hopfleet round reload`; "
+        "`hopfleet round cancel` publishes what there is"
+    )
+
+
+def troubles(shards: Sequence[ShardStatus]) -> dict[str, str]:
+    """By vantage. Shards measure each their own figures, so one speaks for all."""
+    return {name: why for shard in reversed(shards) for name, why in shard.troubles.items()}
+
+
+def _marks(shards: Sequence[ShardStatus]) -> dict[str, str]:
+    marks: dict[str, str] = {}
+    for shard in shards:
+        marks |= dict.fromkeys(shard.blind, "a filter blinds it")
+        marks |= dict.fromkeys(shard.deaf, "no replies reach it")
+        marks |= dict.fromkeys(shard.flapping, "it keeps restarting or losing touch")
+    return marks
+
+
+def _first(troubles: Mapping[str, str]) -> str | None:
+    return f"{_some(sorted(troubles))}: {troubles[min(troubles)]}" if troubles else None
+
+
+def _remark(
+    round: Round, tallies: Mapping[int, Tally], shards: Sequence[ShardStatus]
+) -> str | None:
+    if awaiting(shards):
+        return "waiting for most of its agents"
+    trouble = _first(troubles(shards))
+    return pace.remark(round, tallies, shards) or (trouble and f"having trouble with {trouble}")
+
+
 def is_cramped(health: calls.Health) -> bool:
     free = health.disk_free_bytes
     return health.state == "disk full" or (free is not None and free < ROOM_BYTES)
@@ -255,7 +303,7 @@ def round_status(
         expected_end=end,
         late_s=max(0.0, (end or now) - due) if due else 0.0,
         progress=progress,
-        remark=pace.remark(round, by_shard, shards) if phase == "probing" else None,
+        remark=_remark(round, by_shard, shards) if phase == "probing" else None,
         targets=sum(tally.targets for tally in done),
         targets_done=sum(tally.targets_done for tally in done),
         probes=sum(tally.probes for tally in recorded),

@@ -108,6 +108,7 @@ class Ask(msgspec.Struct, array_like=True, gc=False):
     results: list[Result]
     delay_s: float  # of recent Grants, so that slots are booked far enough ahead
     doubt_s: float  # about the shard's clock; beyond MAX_DOUBT_S, the shard answers at once
+    return_s: float = 0.0  # that the last answered Ask took to reach the shard
 
 
 class Grant(msgspec.Struct, array_like=True, gc=False):

@@ -48,3 +48,5 @@ class ShardStatus(msgspec.Struct):
     blind: list[str] = []  # and those whose probes are stopped on their own way
     flapping: list[str] = []  # and those whose agents last only seconds at a time
     passes: int = 1  # `progress` and `targets_done` are those of the last
+    troubles: dict[str, str] = {}  # what else is wrong with vantages whose agents are in touch
+    awaited: list[str] = []  # absent agents, if so many are away that it waits for them

@@ -33,6 +33,7 @@ class AgentStatus(msgspec.Struct):
     deaf: bool = False  # it sends probes, and hears no replies
     blind: bool = False  # a router near it stops its probes, or hides what lies beyond
     release: str | None = None
+    trouble: str | None = None  # all that is wrong with it, in words
 
 
 class RoundStatus(msgspec.Struct, kw_only=True):

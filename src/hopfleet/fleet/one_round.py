@@ -96,7 +96,7 @@ def map_once(
         while made is None:
             made = _hand_over(_await_map(supervisor), record, order)
         if made.is_empty:
-            raise HopfleetError(f"round {made.version} traced nothing: {made.missing}")
+            raise HopfleetError(f"round {made.version} {made.emptiness}: {made.missing}")
         announce(made)
         with suppress(SystemExit):  # on a signal
             while order.stay:
@@ -133,7 +133,7 @@ def has_made(state: Path, version: int) -> bool:
     """Whether a run has had that map, or a later one, ready for --out. Raise if it was empty."""
     made = msgspec.json.decode((state / RECORD).read_bytes(), type=_Record).made
     if made and made.version == version and made.is_empty:
-        raise HopfleetError(f"round {version} traced nothing: {made.missing}")
+        raise HopfleetError(f"round {version} {made.emptiness}: {made.missing}")
     return made is not None and made.version >= version
 
 

@@ -42,6 +42,11 @@ class Missing(msgspec.Struct, frozen=True):
         """Whether it is the fleet's doing or its uplinks', so that another round may have it."""
         return bool(self.vantages or self.targets.keys() - {"blocked", "hop_limit", "ambiguous"})
 
+    @property
+    def unheard(self) -> set[str]:
+        """The vantages that had no part in the round."""
+        return {name for name, why in self.vantages.items() if why in ("no_probes", "no_reply")}
+
     def __str__(self) -> str:
         vantages = Counter(self.vantages.values())
         first = {why: name for name, why in reversed(self.vantages.items())}
@@ -70,6 +75,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     checksum: int | None = None  # of the list of the other files' checksums, if there is one
     missing: Missing = Missing()
     cancelled_in_outage: bool | msgspec.UnsetType = msgspec.UNSET
+    held_back: str | msgspec.UnsetType = msgspec.UNSET  # what it lacks of the last map
     # The seconds after which each equal part of the probes had been sent, without pauses. The last
     # is the round's end.
     course: tuple[float, ...] = ()
@@ -91,18 +97,25 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def is_empty(self) -> bool:
-        """Whether an outage left it without a traced target. It then replaces no other map."""
+        """Whether an outage left it without a traced target, or without most of what the last map
+        had. It then replaces no other map."""
+        if self.held_back:
+            return True
         if self.cancelled:
             return self.cancelled_in_outage is True
         return not self.traced and self.missing.by_outage
+
+    @property
+    def emptiness(self) -> str:
+        """Of one that `is_empty`, to follow its round's name."""
+        return f"lacks {self.held_back}" if self.held_back else "traced nothing"
 
     def judged(self) -> "Manifest":
         """A round that was cancelled needs a sign of an outage, or it may only have been short.
 
         The verdict is stored, so that a map which readers got as the latest stays so.
         """
-        deaf = sum(why in ("no_probes", "no_reply") for why in self.missing.vantages.values())
-        is_unheard = deaf == self.vantages and self.probes >= OUTAGE_PROBES
+        is_unheard = len(self.missing.unheard) == self.vantages and self.probes >= OUTAGE_PROBES
         has_sign = is_unheard or self.missing.targets.keys() & {"no_reply", "no_vantage"}
         if self.cancelled and not self.traced and has_sign:
             return msgspec.structs.replace(self, cancelled_in_outage=True)

@@ -1,6 +1,7 @@
-"""Which absent agents are waited for."""
+"""Which absent agents are waited for, and what is wrong with those that are there."""
 
-from collections.abc import Iterable, Sequence
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Sequence
 
 from hopfleet.shard.lessor import Lessor
 
@@ -9,27 +10,33 @@ GRACE_S = 10.0  # that a probe waits for an absent agent, while the others are t
 
 class Attendance:
     """A lone absent agent must not hold the round up. But when most of those that have served it
-    are away, the fault is not theirs, and a round that went on would make a gutted map."""
+    are away, or most that made the last map, the fault is not theirs, and a round that went on
+    would make a gutted map."""
 
     def __init__(self, lessor: Lessor, vantages: int, now: float) -> None:
         self.is_outage, self._opened_at = False, now
         self._lessor, self._alive = lessor, lessor.alive
         self._served: list[int] = []
+        self._mapped: set[int] = set()
         self._departed: set[int] = set()
+        self._missed: Collection[int] = ()  # the group of which most are away
         self._absent_since = dict.fromkeys(range(vantages), now)
+        self._flags: dict[tuple[int, str], str] = {}
 
     @property
     def expected(self) -> Sequence[int]:
         """The vantages to plan for."""
         return self._served if self._are_most_away() else self._lessor.alive
 
-    def expect(self, vantages: Iterable[int]) -> None:
-        """Those that have served this shard's earlier owners."""
-        alive = self._lessor.alive
-        gone = (
-            self._departed.difference(alive) if alive else ()
-        )  # with nobody there, it is an outage
-        self._served = sorted({*self._served, *vantages}.difference(gone))
+    def expect(self, served: Iterable[int], mapped: Iterable[int] = ()) -> None:
+        """Those that have served this shard's earlier owners, and those of the last map."""
+        self._alive = alive = self._lessor.alive
+        gone = self._departed.difference(alive)
+        self._mapped = self._mapped.union(mapped) - self._departed
+        everyone = {*self._served, *served, *alive, *self._mapped}
+        self._served = sorted(everyone - gone if alive else everyone)  # else it is an outage
+        groups = self._mapped, self._served
+        self._missed = next((g for g in groups if 2 * len({*g}.intersection(alive)) < len(g)), ())
 
     def excuse(self, departed: Iterable[int]) -> None:
         """The operator has taken these out of the fleet, so their absence is no outage."""
@@ -38,9 +45,6 @@ class Attendance:
 
     def tick(self, now: float) -> None:
         lessor = self._lessor
-        if lessor.alive is not self._alive:
-            self._alive = lessor.alive
-            self.expect(lessor.alive)
         was_outage, self.is_outage = self.is_outage, self._are_most_away()
         if was_outage:  # agents return one by one
             self._absent_since = dict.fromkeys(self._absent_since, now)
@@ -50,11 +54,33 @@ class Attendance:
     def is_awaited(self, vantage: int, now: float) -> bool:
         if self._lessor.is_alive(vantage):
             return False
+        if self._lessor.is_set_aside(vantage):  # it has had its time
+            return self.is_outage
         return self._absent_since.setdefault(vantage, now) + GRACE_S >= now or self.is_outage
 
     def is_new(self, now: float) -> bool:
         """Whether agents that are well may still be looking for this shard."""
         return now < self._opened_at + GRACE_S
 
+    def awaited(self, now: float) -> list[int]:
+        """The absent ones for which the round stands still."""
+        missed = self._missed if self._are_most_away() and not self.is_new(now) else ()
+        return sorted(vantage for vantage in missed if not self._lessor.is_alive(vantage))
+
+    def flag(self, vantage: int, kind: str, why: str | None) -> None:
+        """Tell the operator of a vantage's trouble, until None takes that `kind` of word back."""
+        if why:
+            self._flags[vantage, kind] = why
+        else:
+            self._flags.pop((vantage, kind), None)
+
+    def troubles(self) -> dict[int, str]:
+        told = defaultdict(list, {vantage: [why] for vantage, why in self._lessor.troubles()})
+        for (vantage, _), why in sorted(self._flags.items()):
+            told[vantage].append(why)
+        return {vantage: "; ".join(whys) for vantage, whys in told.items()}
+
     def _are_most_away(self) -> bool:
-        return 2 * len(self._lessor.alive) < len(self._served)
+        if self._lessor.alive is not self._alive:
+            self.expect(())
+        return bool(self._missed)

@@ -2,15 +2,26 @@
 
 import math
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
+from statistics import median_low
 
 from hopfleet.core.job import Job
-from hopfleet.core.probes import MAX_BEAT_S, MAX_DOUBT_S, SLOT_WIDTH_S, Ask, Grant, Probe, Result
+from hopfleet.core.probes import (
+    MAX_BEAT_S,
+    MAX_DOUBT_S,
+    SLOT_WIDTH_S,
+    Ask,
+    Grant,
+    Outcome,
+    Probe,
+    Result,
+)
 from hopfleet.shard.notebook import shared
 from hopfleet.shard.probation import Probation
+from hopfleet.shard.punctuality import SPELL_S, Punctuality
 
-MAX_LEAD_S = 1.5
+MAX_LEAD_S = 2.0
 DEAD_AFTER_S = 2.5  # beyond the time by which an agent should have spoken
 OVERDUE_S = 3.0  # beyond the end of a probe's wait
 MAX_GRANT_PROBES = 16_384
@@ -39,6 +50,9 @@ REVIEW_S = 0.2
 SAVE_LIMITS_MS = (300, 500, 1_000, 2_000, 5_000)  # results are counted by how long saving took
 STALL_S = 0.5  # a longer gap between ticks was the shard's own pause
 MAX_SESSIONS = 4  # kept for each vantage, so that a straggling Ask is still recognised
+LATE_S = 0.1  # of an agent's own lead beyond the usual one, from which on the operator is told
+
+_NOT_SENT = Outcome.NOT_SENT  # an enum is slow to ask
 
 
 @dataclass(slots=True, eq=False)
@@ -67,9 +81,11 @@ class _Seat:
     sessions: dict[int, _Session] = field(default_factory=dict)
     alive: bool = False
     probation: Probation = field(default_factory=Probation)
+    punctuality: Punctuality = field(default_factory=Punctuality)
     heard_at: float = 0.0
     sent_at: float = 0.0  # the last Grant
     delay_s: float = 0.0
+    return_s: float = 0.0
     doubt_s: float = 0.0
     transit_s: float = 0.0  # that a Grant is given to reach its agent
     queued: list[Probe] = field(default_factory=list)
@@ -106,7 +122,8 @@ class Lessor:
         self._uncut_since = self._cut_since = math.inf  # when the oldest result of each came
         # Agents are judged by a clock that stands still while the shard itself is stalled.
         self._stalled_s = 0.0
-        self._ticked_at = self._reviewed_at = now
+        self._ticked_at = self._reviewed_at = self._judged_at = now
+        self._usual_delay_s = self._usual_cost_s = 0.0
         self._review(now)
 
     @property
@@ -116,11 +133,25 @@ class Lessor:
     def is_alive(self, vantage: int) -> bool:
         return self._seats[vantage].alive
 
+    def is_set_aside(self, vantage: int) -> bool:
+        return self._seats[vantage].punctuality.why_aside is not None
+
     @property
     def flapping(self) -> list[int]:
         """The vantages whose agents keep restarting or falling silent."""
         now = self._ticked_at - self._stalled_s
         return [seat.vantage for seat in self._seats if seat.probation.is_flapping(now)]
+
+    def troubles(self) -> Iterator[tuple[int, str]]:
+        """The vantages whose agents speak, but too late."""
+        silent_since = self._ticked_at - self._stalled_s - self.beat_s - DEAD_AFTER_S
+        for seat in (each for each in self._seats if each.heard_at >= silent_since):
+            if why := seat.punctuality.why_aside:
+                yield seat.vantage, f"set aside, as {why}"
+            elif MAX_DOUBT_S < seat.doubt_s < math.inf:
+                yield seat.vantage, f"set aside, as it is over {1000 * MAX_DOUBT_S:g} ms away"
+            elif min(seat.punctuality.lead_s, seat.delay_s) > self._usual_delay_s + LATE_S:
+                yield seat.vantage, f"its leases come {1000 * seat.delay_s:.0f} ms late"
 
     def notice_s(self, vantage: int) -> float:
         """From a lease until the agent could send its probe."""
@@ -166,12 +197,13 @@ class Lessor:
         if now - self._ticked_at > STALL_S:
             self._note_stall(now)
         seat.heard_at = now - self._stalled_s
-        seat.delay_s, seat.doubt_s = ask.delay_s, ask.doubt_s
+        seat.delay_s, seat.return_s, seat.doubt_s = ask.delay_s, ask.return_s, ask.doubt_s
         if not seat.alive and ask.doubt_s <= MAX_DOUBT_S and self._may_work(seat):
             seat.alive = True
             seat.probation.admit(seat.heard_at)
+            seat.punctuality.admit()
             self.alive = sorted([*self.alive, seat.vantage])
-            seat.transit_s = _least_transit_s(seat) + LEAD_MARGIN_S
+            seat.transit_s = _transit_s(seat, 0.0)
         fresh = self._take(seat, session, now)
         if not seat.alive or ask.doubt_s > MAX_DOUBT_S or ask.first > session.received:
             self._send(seat, now)
@@ -195,13 +227,19 @@ class Lessor:
 
     def _may_work(self, seat: _Seat) -> bool:
         """While most are away the round waits anyway, so any agent's work is welcome."""
-        if seat.probation.is_served(seat.heard_at):
+        ways_s = seat.delay_s + seat.return_s
+        is_in_time = seat.punctuality.may_return(ways_s, self._usual_cost_s, seat.heard_at)
+        if seat.probation.is_served(seat.heard_at) and is_in_time:
             return True
         self.counters["asks_on_probation"] += 1
         return self._are_most_away()
 
     def _are_most_away(self) -> bool:
-        return 2 * len(self.alive) < sum(each.session is not None for each in self._seats)
+        return 2 * len(self.alive) < self._known
+
+    @property
+    def _known(self) -> int:
+        return sum(each.session is not None for each in self._seats)
 
     def _take(self, seat: _Seat, session: _Session, now: float) -> list[Result]:
         ask = session.ask
@@ -214,7 +252,12 @@ class Lessor:
             if now < self._uncut_since:
                 self._uncut_since = now
             for result in fresh:
-                seat.open.pop(result.id, None)
+                if seat.open.pop(result.id, None) is None:
+                    pass
+                elif result.outcome is _NOT_SENT:
+                    seat.punctuality.missed += 1
+                else:
+                    seat.punctuality.sent += 1
                 if result.responder and result.responder != result.target:
                     result.responder = shared(result.responder)
         return fresh
@@ -329,7 +372,7 @@ class Lessor:
     def _bury(self, seat: _Seat) -> None:
         seat.alive, seat.queued, seat.first_slot = False, [], math.inf
         self.alive = [vantage for vantage in self.alive if vantage != seat.vantage]
-        self.counters["agents_lost"] += 1
+        self.counters["agents_set_aside" if seat.punctuality.why_aside else "agents_lost"] += 1
         self._drop(seat, seat.open, "leases_orphaned")
 
     def _note_stall(self, now: float) -> None:
@@ -350,11 +393,15 @@ class Lessor:
                 seat.probation.lapse(seat.heard_at)
             elif seat.alive:
                 living.append(seat)
+                seat.punctuality.look(seat.delay_s, seat.transit_s + seat.return_s)
                 if seat.overdue_at < judged_at:
                     overdue = [id for id, at in seat.open.items() if at < judged_at]
                     if overdue:
+                        seat.punctuality.overdue += len(overdue)
                         self._drop(seat, overdue, "leases_overdue")
                     seat.overdue_at = min(seat.open.values(), default=math.inf)
+        if living and judged_at >= self._judged_at + SPELL_S:
+            living = self._judge(living, judged_at)
         self._keep_in_touch(living, now)
         if self._are_most_away():
             for seat in self._seats:
@@ -364,7 +411,7 @@ class Lessor:
         self._leases_per_s = (self._leases_per_s * RATE_MEMORY_S + self._leases) / weight
         self._leases = 0
         # One agent's hiccup should not slow every trace, but a distant one must get its turn.
-        usual_s = _usual([seat.delay_s for seat in living])
+        self._usual_delay_s = _usual([seat.delay_s for seat in living])
         # Messages that queue show a relay or a machine short of CPU, which fewer would relieve.
         queued_s = _usual([seat.delay_s - seat.doubt_s / 2 for seat in living])
         fleet_s = len(living) / FLEET_MESSAGES_PER_S
@@ -374,9 +421,20 @@ class Lessor:
         self._hold_s = min(max(period_s - gap_s, 0.0), MAX_HOLD_S)
         self._report_s = min(period_s, 2 * self._hold_s)
         for seat in living:
-            seat.transit_s = max(usual_s, _least_transit_s(seat)) + LEAD_MARGIN_S
+            seat.transit_s = _transit_s(seat, self._usual_delay_s)
         transit_s = max([seat.transit_s for seat in living], default=0.0)
         self.lead_s = min(self._hold_s + transit_s, MAX_LEAD_S)
+
+    def _judge(self, living: list[_Seat], now: float) -> list[_Seat]:
+        """Those that stay. They are always a majority, or the round would wait for the others."""
+        self._judged_at = now
+        self._usual_cost_s = median_low(seat.punctuality.cost_s for seat in living)
+        for seat in living:
+            why = seat.punctuality.judge(seat.delay_s + seat.return_s, self._usual_cost_s)
+            if why and 2 * (len(self.alive) - 1) > self._known:
+                seat.punctuality.set_aside(why, now)
+                self._bury(seat)
+        return [seat for seat in living if seat.alive]
 
     def _keep_in_touch(self, living: list[_Seat], now: float) -> None:
         """Word of saved results rides on other Grants, until there are none to come."""
@@ -388,8 +446,10 @@ class Lessor:
 
 
 def _usual(delays: list[float]) -> float:
-    return sorted(delays)[math.ceil(DELAY_QUANTILE * len(delays)) - 1] if delays else 0.0
+    """Never the longest, unless it is the only one."""
+    return sorted(delays)[int(DELAY_QUANTILE * (len(delays) - 1))] if delays else 0.0
 
 
-def _least_transit_s(seat: _Seat) -> float:
-    return 0.6 * seat.doubt_s  # a little over half of its shortest round trip
+def _transit_s(seat: _Seat, usual_s: float) -> float:
+    least_s = 0.6 * seat.doubt_s  # a little over half of its shortest round trip
+    return min(max(usual_s, least_s, seat.punctuality.lead_s) + LEAD_MARGIN_S, MAX_LEAD_S)

@@ -19,6 +19,8 @@ from hopfleet.core.job import Job
 from hopfleet.core.probes import Ask, Grant, Method, Result
 from hopfleet.core.reports import ShardStatus
 from hopfleet.core.tasks import Future
+from hopfleet.maps.reader import Map
+from hopfleet.maps.succession import vantages_of
 from hopfleet.planner.probing import Flow, Plan, Prober, Row
 from hopfleet.planner.survey import SHARED, Survey
 from hopfleet.shard.aliasing import Aliasing
@@ -102,7 +104,8 @@ class Shard:
         prober.replay = Replay(job, tables, now) if prober.sent else None
         prober.subscribe(lambda batch: prober.replay.follow(batch) if prober.replay else None)
         prober.gauges.restore(tables["hops"])
-        prober.attendance.expect(tables["hops"]["vantage"].unique().to_pylist())
+        mapped = vantages_of(Map(previous, lazy=True), job) if previous and job.targets else ()
+        prober.attendance.expect(tables["hops"]["vantage"].unique().to_pylist(), mapped)
         prober.attendance.excuse(job.departed)
         random = Random(f"{job.settings.seed} {round} {index} {epoch}")
         crashes.give_up(prober)
@@ -236,6 +239,8 @@ class Shard:
             passes=progress.passes,
             blind=[names[vantage] for vantage in progress.blind],
             deaf=[names[vantage] for vantage in prober.gauges.deaf(now + self._ahead_s)],
+            troubles={names[v]: why for v, why in prober.attendance.troubles().items()},
+            awaited=[names[vantage] for vantage in prober.attendance.awaited(now + self._ahead_s)],
         )
 
     def revise(self, job: Job) -> None:
