@@ -2,7 +2,7 @@ import pytest
 
 
 def known_issue(title):
-    """Marks a test that shows one of the README's known issues."""
+    """Marks a test that shows a known issue or limit, by its title in the manual."""
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"known issue: {title}")
 
 
