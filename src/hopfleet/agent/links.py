@@ -20,6 +20,8 @@ from hopfleet.packets.probes import TCP_PORT
 MAX_PACKET_BYTES = 9_216
 RECEIVE_BUFFER_BYTES = 4 << 20  # the kernel caps it at net.core.rmem_max
 SENDS_BETWEEN_READS = 32  # so that a burst's replies do not overflow the socket
+READING_NS, READINGS = 50_000, 5  # within which the wall clock is compared with the agent's
+QUEUEING_S = 0.05  # from a packet's stamp until it is in the socket
 
 # Linux constants that Python lacks.
 _SO_ATTACH_FILTER, _SO_TIMESTAMPNS, _SO_MEMINFO = 26, 35, 55
@@ -35,6 +37,46 @@ def clock() -> float:
     return time.clock_gettime(time.CLOCK_BOOTTIME)
 
 
+class Stamps:
+    """The kernel stamps packets by the wall clock, which may be stepped while they wait.
+
+    A packet came after the socket was last empty, and under one of the offsets seen since. Of the
+    times that fit, it gets the latest, so that no step can shorten a round trip.
+    """
+
+    def __init__(self) -> None:
+        self._empty_at = clock()
+        self._offsets_ns = [_wall_offset_ns()]
+
+    def convert(
+        self, packets: list[tuple[bytes, int]], empty_at: float | None
+    ) -> list[tuple[bytes, float]]:
+        """To the agent's clock. If no packet from before `empty_at` is left, say so."""
+        offsets, offset = self._offsets_ns, _wall_offset_ns()
+        if abs(offset - offsets[-1]) > READING_NS:
+            offsets.append(offset)
+        since, now, timed = self._empty_at - QUEUEING_S, clock(), []
+        for packet, stamp in packets:
+            times = [(stamp - each) / 1e9 for each in offsets]
+            fitting = [at for at in times if since <= at <= now + READING_NS / 1e9]
+            timed.append((packet, min(max(fitting, default=now), now)))
+        if empty_at is not None:
+            self._empty_at, self._offsets_ns = empty_at, [offset]
+        return timed
+
+
+def _wall_offset_ns() -> int:
+    """A pause between the two clocks' readings would pass for a step, so that is tried again."""
+    readings = []
+    for _ in range(READINGS):
+        before, wall = time.clock_gettime_ns(time.CLOCK_BOOTTIME), time.time_ns()
+        took = time.clock_gettime_ns(time.CLOCK_BOOTTIME) - before
+        readings.append((took, wall - before - took // 2))
+        if took < READING_NS:
+            break
+    return min(readings)[1]
+
+
 class Link:
     """`next_hop` gives the socket address that leads to a target."""
 
@@ -47,7 +89,7 @@ class Link:
         receiver.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMPNS, 1)
         self._sender, self.receiver, self._next_hop = sender, receiver, next_hop
         self.pacer = Pacer(sender.fileno(), SENDS_BETWEEN_READS)
-        self._drops = 0
+        self._drops, self._stamps = 0, Stamps()
 
     def send(self, ticket: int, packet: bytes, at: float, deadline: float) -> None:
         """The pacer will say how it went."""
@@ -55,16 +97,14 @@ class Link:
 
     def receive(self, most: int) -> list[tuple[bytes, float]]:
         """The first `most` waiting packets, each with the time at which the kernel got it."""
-        packets: list[tuple[bytes, float]] = []
-        # Stamps are wall time. Only their age is used, so a step spoils only those now waiting.
-        ahead_s = time.time_ns() / 1e9 - clock()
+        packets: list[tuple[bytes, int]] = []
+        began = clock()
         with suppress(BlockingIOError):
             while len(packets) < most:
                 packet, ancillary, _, _ = self.receiver.recvmsg(MAX_PACKET_BYTES, _ANCILLARY_BYTES)
                 seconds, nanoseconds = _TIMESPEC.unpack(ancillary[0][2])
-                packets.append((packet, seconds + nanoseconds / 1e9 - ahead_s))
-        now = clock()
-        return [(packet, at if at < now else now) for packet, at in packets]
+                packets.append((packet, seconds * 10**9 + nanoseconds))
+        return self._stamps.convert(packets, began if len(packets) < most else None)
 
     def overflowed(self) -> bool:
         """Whether the kernel has dropped a packet for want of room since the last call."""
