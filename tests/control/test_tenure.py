@@ -95,6 +95,39 @@ async def test_a_cut_off_holder_is_replaced_just_after_its_authority_ends(world)
     assert second.epoch == first.epoch + 1 and not second.lost
 
 
+async def stalled(world, is_working, host="a"):
+    """A holder that has stopped renewing, and a rival's try for its role."""
+    first = await world.hold("a")
+    await asyncio.sleep(30)
+    world.tasks.pop().cancel()
+    vouching = tenure.vouch(world.store("a"), ["role"], lambda it: it.payload == host, is_working)
+    world.tasks.append(asyncio.create_task(vouching))
+    return first, asyncio.create_task(world.hold("b", early=True))
+
+
+@scenario
+async def test_a_busy_holder_keeps_its_role_but_not_its_authority(world):
+    first, rival = await stalled(world, lambda: True)
+    for _ in range(3):
+        await asyncio.sleep(0.8 * tenure.VOUCHED_S)
+        assert first.authority_until < now() - 10
+        keeping = asyncio.create_task(first.keep())
+        await asyncio.sleep(1)
+        assert first.authority_until > now() and not rival.done()
+        keeping.cancel()
+    await asyncio.wait_for(rival, tenure.VOUCHED_S + 2 * TERM_S)
+
+
+@scenario
+async def test_nobody_vouches_for_a_holder_that_does_not_work(world):
+    await asyncio.wait_for((await stalled(world, lambda: False))[1], TERM_S)
+
+
+@scenario
+async def test_or_for_another_process(world):
+    await asyncio.wait_for((await stalled(world, lambda: True, host="c"))[1], TERM_S)
+
+
 @scenario
 async def test_an_early_successor_holds_the_role_at_once_but_has_authority_only_later(world):
     first = await world.hold("a")

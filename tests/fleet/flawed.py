@@ -23,7 +23,7 @@ from hopfleet.shard.dispatcher import Dispatcher
 from hopfleet.shard.identifier import Identifier
 from hopfleet.shard.keeper import Keeper
 
-SLOW_START_S = 10
+SLOW_START_S, LONG_STEP_S = 10, 7
 LATER = "99.0"
 TRIGGER = Path("trigger")  # some of them strike only while it is there
 
@@ -160,6 +160,23 @@ def a_delivery_fails():
         deliver(self, vantage, results)
 
     Dispatcher.deliver = failing
+
+
+def a_tick_and_a_booking_hold_the_interpreter():
+    """As a long call into a library does."""
+
+    def slowed(method, name):
+        def slow(*arguments):
+            if (trigger := TRIGGER.with_suffix(name)).exists():
+                trigger.unlink()
+                began = time.process_time()
+                sum(range(10**7))
+                sum(range(int(10**7 * LONG_STEP_S / (time.process_time() - began))))
+            return method(*arguments)
+
+        return slow
+
+    Dispatcher.tick, Keeper.book = slowed(Dispatcher.tick, ".shard"), slowed(Keeper.book, ".keeper")
 
 
 def planners_always_crash():

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import shutil
+import time
 from contextlib import closing
 from pathlib import Path
 
@@ -14,6 +15,7 @@ from hopfleet.coordinator.processes import MAX_FAILURES
 from hopfleet.core import addresses
 from hopfleet.net import Client, TlsNetwork, agent_file, free_addresses
 from hopfleet.relay.calls import LINE
+from tests.fleet.flawed import LONG_STEP_S
 from tests.fleet.test_map import MAP, SLOW
 from tests.fleet.test_ways_out import short_round
 from tests.support.deployment import Deployment
@@ -191,3 +193,16 @@ def test_disks_that_go_back_in_time_together_bring_back_no_lifted_block(site, co
     fleet.start()
     fleet.until(lambda status: status.version or site.emulator.counters().probes > sent)
     assert site.emulator.counters().probes == sent
+
+
+def test_a_long_step_costs_neither_a_shard_nor_the_keeper_its_role(site, capfd):
+    fleet = flawed(site, "a", "a_tick_and_a_booking_hold_the_interpreter", rate=2)
+    fleet.round("start")
+    fleet.until(lambda now: now.round and now.round.probes)
+    for trigger in (site.directory / f"trigger.{kind}" for kind in ("keeper", "shard")):
+        trigger.touch()
+        site.eventually(lambda trigger=trigger: not trigger.exists())
+    time.sleep(LONG_STEP_S)
+    probes = fleet.until(bool).round.probes
+    fleet.until(lambda now: now.round.probes > probes)
+    assert capfd.readouterr().err.count("ready in epoch") == 2

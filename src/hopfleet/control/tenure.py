@@ -9,6 +9,9 @@ can later go on, as on a suspended machine.
 A successor that is slow to start may claim `early`, while that term still runs. Its authority then
 begins with the first renewal that it asks for after the term.
 
+A holder that is too busy to renew loses its authority on time. But whoever sees it working can
+`vouch` for it, which only makes successors wait.
+
     vacancy = await wait_for_vacancy(store, "shard-3")
     if tenure := await claim(store, vacancy, address):
         await tenure.keep()  # beside the work, which reads `tenure.authority_until`
@@ -17,7 +20,9 @@ begins with the first renewal that it asks for after the term.
 import asyncio
 import math
 import secrets
+from collections.abc import Callable, Sequence
 from contextlib import suppress
+from typing import NoReturn
 
 import msgspec
 
@@ -36,7 +41,10 @@ MAX_BLIND_S = 0.5
 # Each renewal says how much silence allows an early claim: this many of the holder's longest recent
 # gaps, so that one which is starting up or overloaded gets its whole term.
 LEAST_PATIENCE_S, PATIENT_GAPS, GAP_FADE = 2.0, 3, 0.95
+LOOK_S, OVERDUE_S = 0.3, 0.55  # a voucher's; the latter since it first saw the last renewal
+VOUCHED_S = 30.0  # without a renewal. That is about what a successor needs at full size
 
+_VOUCHED = b"vouched"
 _PREFIX = "tenure/"
 ERA_KEY = _PREFIX + "era"  # changes whenever the store may have forgotten writes
 
@@ -219,6 +227,37 @@ async def claim(
             return None
         else:
             return tenure
+
+
+async def vouch(
+    store: ControlStore,
+    roles: Sequence[str],
+    is_own: Callable[[Holder], bool],
+    is_working: Callable[[], bool],
+) -> NoReturn:
+    """Keep successors off those of the roles that one process holds, while it works and is late to
+    renew. Its own thread cannot see to that: it needs the interpreter's lock, and a core."""
+    clock = asyncio.get_running_loop().time
+    renewals: dict[str, tuple[bytes | None, float]] = {}  # the last of each, and when it was seen
+
+    async def look(role: str) -> None:
+        keys = holder_key(role), _beat_key(role), ERA_KEY
+        records = await store.get_all(keys)
+        record, beat, _ = (seen := {key: records.get(key) for key in keys}).values()
+        if not record or (holder := _decode(record)).released or not is_own(holder):
+            return
+        last, seen_at = renewals.setdefault(role, (beat, clock()))
+        if beat != last and not (beat or b"").startswith(_VOUCHED):
+            renewals[role] = beat, clock()
+        elif OVERDUE_S < clock() - seen_at < VOUCHED_S:
+            word = _VOUCHED + f".{secrets.token_hex(4)} {PATIENT_GAPS * holder.term_s}".encode()
+            await store.swap(seen, {_beat_key(role): word})
+
+    while True:
+        await asyncio.sleep(LOOK_S)
+        for role in roles if is_working() else ():
+            with suppress(Unavailable):
+                await look(role)
 
 
 def holder_key(role: str) -> str:

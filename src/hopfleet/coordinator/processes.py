@@ -36,6 +36,7 @@ R = TypeVar("R")
 _BEAT = b"."  # no pickle begins with it
 _FATAL = b"Fatal Python error"  # what faulthandler writes first
 _SIZE_BYTES = 4
+_WORKING = psutil.STATUS_RUNNING, psutil.STATUS_DISK_SLEEP
 _PR_SET_PDEATHSIG = 1
 _PR_SET_CHILD_SUBREAPER = 36
 _prctl = ctypes.CDLL(None).prctl
@@ -158,6 +159,14 @@ class ForkServer:
 
     def pids(self) -> list[int]:
         return [pid for pid in self._children if pid != self._pid]
+
+    def is_working(self, name: str) -> bool:
+        """Whether a thread of that child runs, or waits only for a core or a page."""
+        with suppress(psutil.Error):
+            for pid in (each.pid for each in self._children.values() if each.name == name):
+                threads = (psutil.Process(each.id) for each in psutil.Process(pid).threads())
+                return any(each.status() in _WORKING for each in threads)
+        return False
 
     def listing(self) -> list[Process]:
         helpers = [

@@ -369,7 +369,9 @@ class _Replica:
                     process.cancel()
                     await asyncio.wait([process])
                 if not await self._crew.place(duty, vacancy):
-                    starting = start_role(self._children, self._config, self._name, duty, vacancy)
+                    starting = start_role(
+                        self._children, self._view.control, self._config, self._name, duty, vacancy
+                    )
                     process = group.create_task(starting)
                 await asyncio.sleep(TERM_S)  # its time to claim the role
 

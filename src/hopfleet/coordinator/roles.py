@@ -9,10 +9,12 @@ from collections.abc import Callable, Coroutine, Iterable, Iterator
 from contextlib import AsyncExitStack, closing, contextmanager, suppress
 from functools import partial
 from pathlib import Path
+from secrets import token_hex
 from time import monotonic, time
 from typing import Any, NoReturn
 
-from hopfleet.control.tenure import TERM_S, Vacancy
+from hopfleet.control.store import ControlStore
+from hopfleet.control.tenure import TERM_S, Vacancy, vouch
 from hopfleet.coordinator import calls
 from hopfleet.coordinator.catalogue import Catalogue
 from hopfleet.coordinator.chores import last_map, saved_job
@@ -64,20 +66,31 @@ log = logging.getLogger(__name__)
 
 
 async def start_role(
-    children: ForkServer, config: Config, host: str, duty: Duty, vacancy: Vacancy
+    children: ForkServer,
+    control: ControlStore,
+    config: Config,
+    host: str,
+    duty: Duty,
+    vacancy: Vacancy,
 ) -> None:
     """Run it in a process of its own, until that ends."""
-    kind = vacancy.role.partition("-")[0]
-    work = partial(run_role, config, host, duty, vacancy)
+    kind, name, run = vacancy.role.partition("-")[0], f"{host}.{vacancy.role}", token_hex(8)
+    work = partial(run_role, config, host, duty, vacancy, run)
+    roles = [vacancy.role, KEEPER] if vacancy.role in KEEPERS else [vacancy.role]
+    vouching = asyncio.create_task(
+        vouch(control, roles, lambda it: run in it.payload, partial(children.is_working, name))
+    )
     try:
-        await children.run(kind, f"{host}.{vacancy.role}", work)
+        await children.run(kind, name, work)
     except Died:
         log.info("the process of %s has ended", vacancy.role)
     except HopfleetError as error:
         log.warning("%s", error)
+    finally:
+        vouching.cancel()
 
 
-async def run_role(config: Config, replica: str, duty: Duty, vacancy: Vacancy) -> None:
+async def run_role(config: Config, replica: str, duty: Duty, vacancy: Vacancy, run: str) -> None:
     """Hold one role until the round is over or another takes it."""
     if not duty.standby:
         gc.disable()  # see _Role._collect
@@ -86,7 +99,7 @@ async def run_role(config: Config, replica: str, duty: Duty, vacancy: Vacancy) -
     holder = kind(config, replica, duty, vacancy)
     try:
         async with holder.held:
-            await holder.run()
+            await holder.run(run)
     except Fenced as error:
         log.info("stopping: %s", error)
     except Lost:
@@ -122,13 +135,13 @@ class _Role:
         """For its successors."""
         raise NotImplementedError
 
-    async def run(self) -> None:
+    async def run(self, run: str) -> None:
         # Listening waits until the planner is ready, or hundreds of agents' handshakes would
         # hold up its recovery.
         address = self.config.role_address(self.replica, self.place)
         reserved = reserve(address)
         address = join_address(split_address(address)[0], reserved.getsockname()[1])
-        self.seat = Seat(self.replica, address, self.duty.round)
+        self.seat = Seat(self.replica, address, self.duty.round, run)
         self.mandate = Mandate(self.config, self.seat, self.duty)
         await self.mandate.claim(self.vacancy, await self.store.highest())
         self.server.revoke(self.store.leaked)

@@ -236,6 +236,7 @@ class Seat(msgspec.Struct, frozen=True):
     replica: str  # or worker
     address: str
     round: int = 0
+    run: str = ""  # tells its process from others that have had the address
 
     def is_of(self, duty: Duty) -> bool:
         return self.round == duty.round

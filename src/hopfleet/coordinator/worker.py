@@ -18,6 +18,7 @@ from hopfleet.coordinator.crew import ANSWER_S, CALL_S, SILENT_S
 from hopfleet.coordinator.fitness import CHECK_S, FAR_S, DiskCheck
 from hopfleet.coordinator.machines import Speedometer, this_machine
 from hopfleet.coordinator.processes import ForkServer
+from hopfleet.coordinator.proxy import ProxiedStore
 from hopfleet.coordinator.replica import Note
 from hopfleet.coordinator.roles import start_role
 from hopfleet.coordinator.state import Duty
@@ -164,7 +165,13 @@ class _Worker:
             if last:  # it may be frozen
                 last.task.cancel()
                 await asyncio.wait([last.task])
-            await start_role(self._children, self._config, self._me.name, duty, vacancy)
+            control = ProxiedStore(self._network, self._config.addresses)
+            try:
+                await start_role(
+                    self._children, control, self._config, self._me.name, duty, vacancy
+                )
+            finally:
+                await control.close()
 
         task = asyncio.create_task(succeed())
         self._roles[vacancy.role] = _Started(duty, vacancy, offer.is_retry, now, task)
