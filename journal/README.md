@@ -102,6 +102,7 @@ Each entry gives a problem, the options that were tried, and their figures at th
 - [One line for each agent](relays.md)
 - [Sending on another machine's clock](agent-timing.md)
 - [Agents keep the blocklist, and maps have ids](agents-keep-the-blocklist.md)
+- [The operator's word, in place of guessing](the-operators-word.md)
 - [Credentials for readers](readers-credentials.md)
 - [Machines that only plan](workers.md)
 - [A second keeper](second-keeper.md)

@@ -9,3 +9,7 @@ Agents and credentials add no evidence: they are the same when an operator gives
 Only a command that founds a fleet could tell the two apart, and then no deployment that follows the manual of 0.4.0 would start.
 
 **Tests.** The last two in `tests/coordinator/test_roster.py`. **Cost:** none.
+
+## Later
+
+Founding now needs [the operator's word](../the-operators-word.md), both to be admitted and to name a store. Tests: `test_nor_does_it_run_while_they_are_down`, which was an expected failure, and `test_empty_disks_found_no_fleet_by_themselves`.

@@ -28,3 +28,7 @@ Waiting for every agent would let one dead machine stop the fleet.
 
 **Tests.** `tests/agent/test_guard.py`, `tests/coordinator/test_lost_cuts.py`, and `test_a_forgotten_block_and_cut_hold_at_agents_that_never_heard_of_them` in `tests/fleet/test_remembering_agents.py`.
 **Cost:** an agent's file holds the blocklist twice. A restored fleet whose inventory is not the last that was in force waits for one command. Every restored fleet probes 6 s later.
+
+## Later
+
+The signing and handing back are deleted. A restored fleet waits for [the operator's word](../the-operators-word.md), for revocations too. Tests: `tests/coordinator/test_holds.py`, and `test_a_block_and_a_cut_that_nobody_remembers_wait_for_the_operator`.

@@ -19,3 +19,7 @@ so a week-old backup would skip 100,000 numbers. An agent's word is capped at 10
 Nor would it keep the promise, since the latest map goes back to the backup's all the same.
 
 **Tests.** The last in `tests/store/test_events.py`, and `test_a_restore_brings_back_no_revoked_token_and_no_maps_number` in `tests/fleet/test_upkeep.py`. **Cost:** ids of twelve digits after a restore. Each agent rewrites its file after new events, at most once a second.
+
+## Later
+
+Rounds that begin after [the operator's word](../the-operators-word.md) are numbered by the clock, and agents no longer keep numbers. Ids also jump for copied files. Tests: `test_a_restore_uses_no_lost_id_or_number_again[wiped]`, which used to expect map 2 again, and `test_nor_after_snapshots`.

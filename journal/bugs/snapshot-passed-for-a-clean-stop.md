@@ -21,3 +21,7 @@ With real processes, a map had 4 of 15 confirmed results before, and all of them
 
 **Tests.** `test_nor_is_a_snapshot_of_its_whole_disk` in `tests/store/test_restores.py`, and `test_snapshots_that_pass_for_a_clean_stop_lose_no_result_that_the_third_replica_has` in `tests/fleet/test_remembering_agents.py`.
 **Cost:** during that wait, no events can be read.
+
+## Later
+
+No clean stop is believed any more, and the leader's comparison is deleted. Replicas wait for all, or for [the operator's word](../the-operators-word.md). `test_nor_is_a_snapshot_of_its_whole_disk[False]` was an expected failure, and passes.

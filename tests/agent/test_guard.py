@@ -2,9 +2,6 @@
 
 import asyncio
 from contextlib import closing
-from functools import cache
-from pathlib import Path
-from tempfile import TemporaryDirectory
 from types import SimpleNamespace
 
 import msgspec
@@ -12,13 +9,11 @@ import pytest
 
 from hopfleet.agent.guard import Guard
 from hopfleet.coordinator import blocklists
-from hopfleet.coordinator.seals import Seals
 from hopfleet.core.history import History
 from hopfleet.core.job import Edition
 from hopfleet.inputs import parse_prefix
 from hopfleet.net import Client, Role, Server
-from hopfleet.net.authority import make_credentials
-from hopfleet.relay.calls import BLOCKS, KEPT, Blocks
+from hopfleet.relay.calls import KEPT, Blocks
 from tests.support.network import Switch
 from tests.support.simulated_loop import simulate
 
@@ -26,14 +21,7 @@ PREFIXES = {name: parse_prefix(f"3fff:{name}::/32") for name in "abc"}
 PREFIXES["*"] = parse_prefix("3fff::/20")
 
 
-@cache
-def seals_of(fleet):
-    with TemporaryDirectory() as folder:
-        make_credentials(Path(folder))
-        return Seals(Path(folder), "blocklists")
-
-
-def live(path, edition, names, replaces=(), beside=None, fleet="ours", disk=None):
+def live(path, edition, names, replaces=()):
     """One life of an agent under that blocklist: what it blocks, and what it reports as kept."""
     history, switch = History(revision=edition), Switch()
     blocks = Blocks(
@@ -43,21 +31,13 @@ def live(path, edition, names, replaces=(), beside=None, fleet="ours", disk=None
     async def run():
         view = SimpleNamespace(state=SimpleNamespace(history=history, latest_round=1))
         server = Server(switch.network("a"))
-        seals = seals_of(fleet)
-        lists = blocklists.Blocklists(view, lambda _: asyncio.sleep(0, blocks), seals, disk)
+        lists = blocklists.Blocklists(view, lambda _: asyncio.sleep(0, blocks))
         lists.mount(server)
         address, guard = await server.listen("a:1"), Guard(path)
         relays = [Client(switch.network("oslo", Role.AGENT), each) for each in ("dead:1", address)]
         running = asyncio.create_task(guard.run(lambda: relays))
         guard.hear(history)
-        if beside:
-            (other := Guard(beside)).hear(history)
-            beside_it = asyncio.create_task(other.run(lambda: relays[1:]))
-            await asyncio.sleep(1)
-            while guard.lacks(lists.forgotten):
-                await asyncio.sleep(0.01)
-            beside_it.cancel()
-        while not guard.knows(history) or guard.lacks(lists.forgotten):
+        while not guard.knows(history):
             await asyncio.sleep(0.01)
         await asyncio.sleep(0.3)  # one more try of the dead relay
         with closing(Client(switch.network("b"), address)) as leader:
@@ -66,7 +46,7 @@ def live(path, edition, names, replaces=(), beside=None, fleet="ours", disk=None
         blocked = "".join(name for name in "abc" if PREFIXES[name].network in guard.blocked)
         return blocked, {(each.edition, str(each)) for each in kept}
 
-    return (simulate if beside else asyncio.run)(run())
+    return asyncio.run(run())
 
 
 @pytest.fixture
@@ -98,64 +78,15 @@ def test_a_damaged_or_unwritable_file_stops_no_agent(path, caplog):
     assert "damaged" in caplog.text and "will not outlast" in caplog.text
 
 
-def test_an_agent_that_never_heard_of_it_gets_it_if_the_fleet_had_signed_it(path):
-    assert live(None, 1, "a", beside=path)[0] == "ab"
-    assert live(None, 1, "a", beside=path, fleet="another")[0] == "a"
-    assert live(None, 3, "a", (1, 2), beside=path)[0] == "a"
-
-
-def test_also_from_a_replica_that_has_restarted_since_unless_it_was_lifted(path, tmp_path):
-    live(None, 1, "a", beside=path, disk=(disk := tmp_path / "forgotten"))
-    assert live(None, 1, "a", disk=disk)[0] == "ab"
-    assert live(None, 3, "a", (1, 2), disk=disk)[0] == "a"
-
-
 def test_a_write_that_failed_is_tried_again(tmp_path):
     async def run():
         (obstacle := tmp_path / "agents").touch()
         running = asyncio.create_task((guard := Guard(obstacle / "oslo")).run(list))
-        guard.hear(History(version=7))
+        guard.hear(History(editions=(7,)))
         await asyncio.sleep(10)
         obstacle.unlink()
         await asyncio.sleep(100)
         running.cancel()
 
     simulate(run())
-    assert Guard(tmp_path / "agents" / "oslo").memory.version == 7
-
-
-def test_a_list_from_before_an_upgrade_gets_its_signature(tmp_path):
-    async def run():
-        switch, history = Switch(), History()
-        blocks = Blocks(Edition(2), msgspec.msgpack.encode([PREFIXES["b"]]))
-        old, new = Server(switch.network("a")), Server(switch.network("a"))
-        old.handle(BLOCKS, lambda enquiry, _: None if enquiry.edition else blocks)
-        view = SimpleNamespace(state=SimpleNamespace(history=history, latest_round=1))
-        blocklists.Blocklists(view, lambda _: asyncio.sleep(0, blocks), seals_of("ours")).mount(new)
-        relay, guard = Client(switch.network("oslo", Role.AGENT), "a:1"), Guard(tmp_path / "oslo")
-        running = asyncio.create_task(guard.run(lambda: [relay]))
-        guard.hear(history)
-        for server in old, new:
-            await server.listen("a:1")
-            await asyncio.sleep(20)
-            server.close()
-        running.cancel()
-
-    simulate(run())
-    assert live(None, 1, "a", beside=tmp_path / "oslo")[0] == "ab"
-
-
-def test_it_swaps_with_a_replica_that_was_added_later(monkeypatch):
-    async def run():
-        relays, asked = ["a"], set()
-        monkeypatch.setattr(Guard, "_swap", lambda _, relay: asyncio.sleep(0, asked.add(relay)))
-        running = asyncio.create_task((guard := Guard(None)).run(relays.copy))
-        await asyncio.sleep(1)
-        relays.append("b")
-        await asyncio.sleep(10)
-        assert guard.lacks([7])
-        await asyncio.sleep(1)
-        running.cancel()
-        return asked
-
-    assert simulate(run()) == {"a", "b"}
+    assert Guard(tmp_path / "agents" / "oslo").memory.edition == 7

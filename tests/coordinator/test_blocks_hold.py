@@ -69,7 +69,8 @@ class Operator:
 
     def reload(self, source=None):
         with suppress(InputError):
-            if source := self.fleet.reload(source).source:
+            order = self.fleet.confirm if self.fleet.state.held else self.fleet.reload
+            if source := order(source).source:
                 self.owed = self.owed - self.deleted | self.listed(source)
                 self.done["reloads"] += 1
 
@@ -86,9 +87,10 @@ class Operator:
             self.owed = {each for each in self.owed if each in filed or self.fleet.blocks(each)}
             self.owed -= self.deleted
             with suppress(InputError):
-                self.fleet.resume()
+                self.fleet.confirm()
                 self.done["restores"] += 1
                 return
+            del weights["start"]  # which the leader refuses
         getattr(self, self.draw.choice(list(Counter(weights).elements())))()
 
 

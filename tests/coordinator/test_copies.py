@@ -12,7 +12,6 @@ from hopfleet.coordinator import copies, loading
 from hopfleet.coordinator.stored_set import store_newcomers
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Standing
-from tests.support.known import known_issue
 from tests.support.loaders import FILES, NAMES, TOML, Loaders
 
 P, Q = "3fff:1::/32", "3fff:2::/32"
@@ -265,11 +264,11 @@ def test_after_a_restart_only_a_stricter_edit_holds_probing_up(fleet, file, text
 def test_a_restored_round_goes_by_the_replicas_files(fleet):
     backup = fleet.backup()
     fleet.restore(backup)
-    assert fleet.resume().source is None
+    assert fleet.confirm().source and not fleet.blocks(P)
     fleet.block(NAMES, P)
     fleet.reload()
     fleet.restore(backup)
-    assert fleet.resume().source and fleet.blocks(P)
+    assert fleet.confirm().source and fleet.blocks(P)
 
 
 def test_a_restored_round_waits_for_the_one_replica_with_the_edit(fleet):
@@ -278,11 +277,10 @@ def test_a_restored_round_waits_for_the_one_replica_with_the_edit(fleet):
     fleet.reload()
     fleet.restore(backup)
     fleet.down = {"c"}
-    for action in fleet.resume, fleet.reload:
-        assert "c did not answer" in refusal(action)
+    assert "c did not answer" in refusal(fleet.confirm)
     fleet.down = set()
-    assert "round reload" in refusal(fleet.resume)
-    assert fleet.reload().source == "c" and fleet.blocks(P)
+    assert "a, c differ in blocklist" in refusal(fleet.confirm)
+    assert fleet.confirm("c").source == "c" and fleet.blocks(P)
 
 
 def test_a_reload_reaches_the_job_that_a_failed_start_left(fleet):
@@ -315,7 +313,7 @@ def test_inputs_that_an_earlier_release_stored_stay_in_force(behind, is_edited):
     def old_fingerprint(name):
         config = behind.config(name)
         job = msgspec.structs.asdict(config.job)
-        del job["monitor"]  # that release had no such setting
+        del job["monitor"], job["own_asn"]  # that release had no such settings
         for part in copies.FILES:
             job[part] = job[part] and hashlib.sha256(job[part].read_bytes()).hexdigest()
         return hashlib.sha256(msgspec.json.encode([job, config.schedule])).hexdigest()
@@ -359,12 +357,6 @@ def test_disks_that_went_back_unseen_lose_no_block_of_an_absent_replica(new_flee
     assert fleet.state.unchecked or (files_on == NAMES and fleet.agent_blocks(P))
 
 
-@known_issue("A restore can forget a block")
-def test_disks_that_went_back_unseen_wait_for_the_replica_with_the_block(new_fleet):
-    go_back_past_a_block(fleet := new_fleet(NAMES))
-    assert fleet.state.unchecked or fleet.blocks(P)
-
-
 def go_back_past_a_block(fleet):
     fleet.start()
     jobs, state = fleet.backup()
@@ -398,7 +390,7 @@ def test_after_an_upgrade_a_restart_is_told_from_a_restore_and_edits_stay(fleet,
     fleet.state, fleet.down = msgspec.structs.replace(fleet.state, unchecked=True), {"c"}
     if is_restored:
         fleet.restore(fleet.backup())
-        assert "c did not answer" in refusal(fleet.resume)
+        assert "c did not answer" in refusal(fleet.confirm)
     else:
         assert fleet.resume().source is None
         assert fleet.reload().source == "a"

@@ -1,10 +1,9 @@
-"""A restore forgets a round that was running, while its agents still hold results of it."""
+"""Snapshots lose events that agents have heard of."""
 
 import asyncio
 
 from hopfleet.agent.guard import Guard
 from hopfleet.agent.routes import Routes
-from hopfleet.coordinator.recovery import reminded
 from hopfleet.coordinator.state import Phase, Round, State
 from hopfleet.core.directory import Directory
 from hopfleet.core.history import Memory
@@ -16,14 +15,6 @@ from tests.support.simulated_loop import simulate
 
 def state(number, phase):
     return State(round=Round(number=number, phase=phase, started=0.0, shards=1), editions=())
-
-
-def test_the_number_of_a_lost_round_is_not_used_again():
-    backup = state(1, Phase.PUBLISHED)
-    running = state(2, Phase.PROBING)
-    memories = [running.history.added_to(Memory())]
-    assert reminded(backup, memories).next_round == 3
-    assert reminded(running, memories) == running
 
 
 def test_an_agent_tells_of_an_event_that_the_fleet_has_forgotten(tmp_path):
@@ -42,4 +33,4 @@ def test_an_agent_tells_of_an_event_that_the_fleet_has_forgotten(tmp_path):
         return relay.memories()
 
     simulate(told(7))
-    assert reminded(State(event=3), simulate(told(3))).event == 7
+    assert simulate(told(3)) == {Memory(event=7)}

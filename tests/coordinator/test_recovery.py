@@ -15,7 +15,6 @@ from hopfleet.coordinator.state import Phase, Round, State, decode_state, encode
 from hopfleet.maps.manifest import FORMAT, Manifest, Missing, write_manifest
 from hopfleet.store import Fenced, NotKept, Pause
 from tests.coordinator.test_config import EXAMPLE
-from tests.support.known import known_issue
 from tests.support.maps import Sketch
 from tests.support.simulated_loop import simulate
 from tests.support.store import batch, numbers
@@ -148,21 +147,6 @@ def test_a_record_with_any_bit_flipped_is_not_misread():
     for at, bit in itertools.product(range(len(record)), range(8)):
         flipped = record[:at] + bytes([record[at] ^ 1 << bit]) + record[at + 1 :]
         assert decode_state(flipped) in (None, probing(2))
-
-
-@known_issue("Map numbers after a total restore")
-def test_no_number_is_used_again_after_every_disk_and_the_control_store_are_lost(cluster):
-    async def scenario():
-        store = await rounds(cluster, 1)
-        backup = cluster.back_up(0)
-        await store.save_job(2, Sketch().job, epoch=1)
-        await store.publish(2, 2, cluster.built("the second"), epoch=1)
-        cluster.crash()
-        for index in range(3):
-            cluster.restore(index, backup)
-        return await squared(State(), (await cluster.start()).client(), CONFIG)
-
-    assert simulate(scenario()).latest_round >= 2
 
 
 @pytest.mark.parametrize(

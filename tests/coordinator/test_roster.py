@@ -1,13 +1,15 @@
 """A replica whose file lists other replicas than the fleet's is refused, in virtual time."""
 
 import asyncio
+import os
 import shutil
-from contextlib import closing
+from contextlib import closing, suppress
 from itertools import product
 from types import SimpleNamespace
 
 import pytest
 
+from hopfleet.coordinator import founding
 from hopfleet.coordinator.config import read_config
 from hopfleet.coordinator.greetings import Basis
 from hopfleet.coordinator.replica import _Replica
@@ -15,10 +17,11 @@ from hopfleet.coordinator.roster import Roster, admit
 from hopfleet.coordinator.state import State, encode_state
 from hopfleet.coordinator.stored_set import read_homes, store_list, store_newcomers
 from hopfleet.core.errors import InputError
+from hopfleet.fleet import upkeep
 from hopfleet.net import Server
+from hopfleet.net.authority import make_credentials
 from hopfleet.store.disk import Disk, mark_restored
 from hopfleet.store.marks import Descent, Marks
-from tests.support.known import known_issue
 from tests.support.network import Switch
 from tests.support.simulated_loop import simulate
 
@@ -37,7 +40,7 @@ def start(tmp_path, admitted):
 
     Machine `b` runs the second replica of its list, and so on. Machine `n` is another for the
     third, and the `moved` ones have it in their files. The `late` start after the others, and
-    the `cut_off` hear nobody at first.
+    the `cut_off` hear nobody at first. Unless `init` is false, the empty ones may found a fleet.
     """
 
     def config_of(machine, names, moved):
@@ -48,7 +51,7 @@ def start(tmp_path, admitted):
         (path := tmp_path / f"{machine}.toml").write_text(text)
         return read_config(path), names[hosts.index(machine)]
 
-    async def scenario(moved="", late="", cut_off="", **lists):
+    async def scenario(moved="", late="", cut_off="", init=True, **lists):
         switch, fates = Switch(0.01), dict.fromkeys(lists, WAITS)
         switch.isolated.update(cut_off)
         asyncio.get_running_loop().call_later(10, switch.heal)
@@ -56,6 +59,9 @@ def start(tmp_path, admitted):
         async def run(machine, names):
             (config, name), network = config_of(machine, names, moved), switch.network(machine)
             await asyncio.sleep(5 * (machine in late))
+            if init:
+                with suppress(InputError):
+                    founding.grant(config, name)
             try:
                 config = await admit(config, name, network)
             except InputError:
@@ -63,6 +69,7 @@ def start(tmp_path, admitted):
                 return
             fates[machine], admitted[machine] = RUNS, config
             store_list(config, name)
+            founding.use_up(config, name)
             with closing(Server(network)) as server:
                 (roster := Roster(config, name, network, Basis.ADMITTED)).mount(server)
                 await server.listen(config.replica(name).address)
@@ -212,8 +219,10 @@ def test_so_do_they_after_a_restore_from_a_copy_of_a_store(start, tmp_path):
     for each in "abc":
         shutil.rmtree(tmp_path / each)
         shutil.copytree(tmp_path / "d/d/store", tmp_path / each / each / "store")
-    assert start(late="a", a="abc", d="abcde") == [WAITS, RUNS]
-    assert start(late="abc", **dict.fromkeys("abc", "abc"), d="abcde") == [RUNS] * 3 + [STOPS]
+    assert start(late="a", a="abc", d="abcde", init=False) == [WAITS, RUNS]
+    assert start(late="abc", init=False, **dict.fromkeys("abc", "abc"), d="abcde") == [RUNS] * 3 + [
+        STOPS
+    ]
 
 
 def test_a_machine_from_an_earlier_restore_retires_nobody(start, tmp_path):
@@ -251,12 +260,18 @@ def test_a_replica_learns_which_credentials_have_leaked(start, founded, tmp_path
     assert admitted["c"].leaked == {"x"}
 
 
-@known_issue("An old majority that is cut off runs on after a restore")
 def test_removed_replicas_do_not_run_while_they_are_cut_off(start, founded, tmp_path):
     name_generation(tmp_path, ["aa", "bb", "cc"], 1)
-    restore_generation(tmp_path, ["aa"], 1)
-    assert start(a="a") == [RUNS]
-    assert RUNS not in start(b="abc", c="abc")
+    for name in "bc":
+        upkeep.retire(read_config(tmp_path / f"{name}.toml"), name)
+    assert start(b="abc", c="abc") == [REFUSED] * 2
+
+
+def test_a_copy_that_is_put_in_place_by_hand_leaves_no_replica_out(start, tmp_path):
+    name_generation(tmp_path, ["aa"], 1)
+    members = frozenset(f"{each} {each}:7400" for each in "abc")
+    asyncio.run(Disk(tmp_path / "a/a/store").remember(Marks(members=members)))
+    assert start(a="a", init=False) == [REFUSED]
 
 
 def test_one_that_founded_a_fleet_alone_stops_when_the_others_return(start, founded, tmp_path):
@@ -264,10 +279,32 @@ def test_one_that_founded_a_fleet_alone_stops_when_the_others_return(start, foun
     assert start(late="bc", a="a", b="abc", c="abc") == [STOPS, RUNS, RUNS]
 
 
-@known_issue("A lone replica on an empty disk founds a fleet")
 def test_nor_does_it_run_while_they_are_down(start, founded, tmp_path):
     shutil.rmtree(tmp_path / "a")
-    assert start(a="a") != [RUNS]
+    assert start(a="a", init=False) == [WAITS]
+
+
+@pytest.mark.parametrize("names", ["a", "abc"])
+def test_new_credentials_found_one_fleet(start, tmp_path, names):
+    for fate in RUNS, WAITS:
+        make_credentials(tmp_path / "k")
+        assert start(init=False, **dict.fromkeys(names, names)) == [fate] * len(names)
+        for name in names:
+            shutil.rmtree(tmp_path / name, ignore_errors=True)
+
+
+@pytest.mark.parametrize("flaw", ["copied", "old", "read-only"])
+def test_but_none_if_their_right_may_have_been_used_or_cannot_be(
+    start, tmp_path, monkeypatch, flaw
+):
+    make_credentials(keys := tmp_path / "k")
+    if flaw == "copied":
+        shutil.copytree(keys.rename(tmp_path / "original"), keys)
+    elif flaw == "old":
+        os.utime(keys / "founding", (0, 0))
+    else:
+        monkeypatch.setattr(os, "access", lambda *_: False)
+    assert start(a="a", init=False) == [WAITS]
 
 
 @pytest.mark.parametrize(

@@ -6,7 +6,6 @@ import pytest
 from msgspec.structs import replace
 
 from hopfleet.core.errors import InputError
-from tests.support.known import known_issue
 from tests.support.loaders import Loaders
 
 BLOCKED = "3fff:f::/32"
@@ -23,23 +22,17 @@ def fleet(tmp_path, monkeypatch):
     return fleet
 
 
-def roll_back(fleet, backup):
-    """As whole disks are, while an agent remembers a later edition."""
-    fleet.jobs.saved, fleet.state = backup[0], replace(backup[1], unchecked=True, forgotten=(9,))
-
-
-@pytest.mark.parametrize("go_back", [Loaders.restore, roll_back])
 @pytest.mark.parametrize("lift", LIFTS)
-def test_a_lift_that_it_may_have_undone_holds_up_a_restored_fleet(fleet, lift, go_back):
+def test_a_lift_that_it_may_have_undone_holds_up_a_restored_fleet(fleet, lift):
     strict = fleet.job
     fleet.edit("a", *LIFTS[lift])
     fleet.reload()
     backup = fleet.backup()
     fleet.reload("b")
-    go_back(fleet, backup)
-    with pytest.raises(InputError, match="reload --from b"):
-        fleet.resume()
-    fleet.reload("b")
+    fleet.restore(backup)
+    with pytest.raises(InputError, match=r"on a, b differ in .*confirm --from NAME"):
+        fleet.confirm()
+    fleet.confirm("b")
     for part in "blocklist", "inventory", "settings":
         assert getattr(fleet.job, part) == getattr(strict, part)
 
@@ -50,32 +43,31 @@ def test_so_does_a_block_that_was_passed_over_before_the_backup(fleet):
     backup = fleet.backup()
     fleet.reload("b")
     fleet.restore(backup)
-    with pytest.raises(InputError, match="round reload"):
-        fleet.resume()
+    with pytest.raises(InputError, match="differ in blocklist"):
+        fleet.confirm()
 
 
 def test_the_lift_can_be_confirmed_and_outlasts_a_restart(fleet):
     fleet.edit("a", *LIFTS["block"])
     fleet.reload()
     fleet.restore(fleet.backup())
-    fleet.reload("a")
+    fleet.confirm("a")
     fleet.state = replace(fleet.state, unchecked=True)
     fleet.resume()
     fleet.start()
     assert not fleet.blocks(BLOCKED)
 
 
-def test_a_copy_that_is_only_looser_holds_up_nothing(fleet):
-    fleet.block("a", "3fff:1::/32")
-    fleet.reload()
+@pytest.mark.parametrize("lift", LIFTS)
+def test_files_that_are_alike_but_looser_than_the_backup_must_be_named(fleet, lift):
     fleet.restore(fleet.backup())
-    assert fleet.resume().source is None and fleet.blocks("3fff:1::/32")
+    fleet.edit("abc", *LIFTS[lift])
+    with pytest.raises(InputError, match=r"the files would .*confirm --from a"):
+        fleet.confirm()
+    assert fleet.confirm("a").notes[0].startswith("This will")
 
 
-@pytest.mark.parametrize(
-    "at_replicas", [False, pytest.param(True, marks=known_issue("A restore can forget a block"))]
-)
-def test_disks_that_went_back_unseen_keep_the_block_too(fleet, at_replicas):
+def test_disks_that_went_back_unseen_keep_the_block_too(fleet):
     fleet.edit("a", *LIFTS["block"])
     fleet.reload()
     assert not fleet.agent_blocks(BLOCKED)
@@ -85,8 +77,6 @@ def test_disks_that_went_back_unseen_keep_the_block_too(fleet, at_replicas):
     with suppress(InputError):
         fleet.resume()
     assert fleet.agent_blocks(BLOCKED)
-    if at_replicas:
-        assert fleet.state.unchecked or fleet.blocks(BLOCKED)
 
 
 def test_refused_starts_store_a_followers_files_only_once(fleet):

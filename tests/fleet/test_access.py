@@ -67,6 +67,7 @@ def test_machines_without_the_list_of_leaked_files_refuse_them_too(site):
     shutil.rmtree(root / "data")
     site.run("restore", "backup", CONFIG, "--name=a")
     fleet.start()
+    fleet.confirm()
     fleet.start_worker("x")
     (worker,) = fleet.until(lambda status: status.workers).workers
     assert not is_served(replica) and not is_served(worker.address)

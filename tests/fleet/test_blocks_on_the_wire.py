@@ -154,7 +154,11 @@ class Operator:
 
     def settle(self):
         """A fleet that waits for its files to be mended would pass too easily."""
-        if self.fleet.until(bool).problem:
+        if "hopfleet confirm" in (self.fleet.until(bool).problem or ""):
+            if "--from" in self.site.run("confirm", CONFIG, status=None):
+                self.write(name := self.draw.choice(NAMES), set(self.owed))
+                self.site.run("confirm", f"--from={name}", CONFIG)
+        elif self.fleet.until(bool).problem:
             self.edit(self.draw.choice(NAMES), set(self.owed))
         if not self.fleet.until(bool).round:
             self.command("start")

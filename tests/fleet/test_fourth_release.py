@@ -34,6 +34,7 @@ def test_its_map_events_tokens_and_saved_results_are_kept(site, source, monkeypa
         shutil.rmtree(root / "data")
         site.run("restore", "backup", CONFIG, "--name=a")
         fleet.start()
+        fleet.confirm("--from=a")
     assert fleet.until_up().paused
     for name in "access", "events":
         old = records((answers / f"{name}.json").read_text())

@@ -191,6 +191,7 @@ def test_disks_that_go_back_in_time_together_bring_back_no_lifted_block(site, co
         (snapshot / part).rename(data / part)
     sent = site.emulator.counters().probes
     fleet.start()
+    fleet.confirm()
     fleet.until(lambda status: status.version or site.emulator.counters().probes > sent)
     assert site.emulator.counters().probes == sent
 

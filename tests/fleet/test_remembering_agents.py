@@ -1,15 +1,17 @@
 """Agents outlive the disks that are put back, and know what those have forgotten."""
 
+import json
 import shutil
 
 import pytest
 
 from hopfleet.core import addresses
 from hopfleet.core.errors import HopfleetError
-from tests.support.deployment import Deployment
+from tests.support.deployment import CONFIG, Deployment
 from tests.support.lab import host_that_answers
 
 OWN_DISKS = "--data=agents-disks"
+UNCHANGED = "origin", "since"  # by which a replica would tell a copy
 
 
 def until_agents_are_back(fleet):
@@ -18,24 +20,26 @@ def until_agents_are_back(fleet):
 
 
 def snapshot(site, fleet):
-    """Return how to go back to it. The fleet goes on in a copy, so the original's inodes and their
-    times are kept, as on a block device."""
+    """Return how to go back to it. Files that have not changed stay, as on a block device."""
     data, kept = site.directory / "data", site.directory / "snapshot"
     fleet.stop()
-    shutil.copytree(data.rename(kept), data)
+    shutil.copytree(data, kept, ignore=shutil.ignore_patterns(*UNCHANGED))
     fleet.start()
     fleet.until_up()
 
-    def go_back():
+    def go_back(names="abc"):
         fleet.stop()
-        shutil.rmtree(data)
-        kept.rename(data)
+        for folder in (each for name in names for each in (data / name, *data.glob(f"{name}.*/"))):
+            for path in sorted(folder.rglob("*"), reverse=True):
+                if path.name not in (*UNCHANGED, "store"):
+                    path.rmdir() if path.is_dir() else path.unlink()
+            shutil.copytree(kept / folder.name, folder, dirs_exist_ok=True)
 
     return go_back
 
 
 def blocked_on_c_after_a_snapshot(site, *agents_options):
-    """The fleet is stopped, and only the files on c have the block. etcd would wait for c."""
+    """The fleet is stopped, and only the files on c have the block."""
     fleet = Deployment(site, "abc", "embedded", every_hours=0, apart=True, rate=2)
     fleet.restart_agents(*agents_options)
     fleet.until_up()
@@ -53,11 +57,7 @@ def blocked_on_c_after_a_snapshot(site, *agents_options):
 
 
 def until_it_waits_for_c(site, fleet, sent):
-    def has_chosen(status):
-        return site.emulator.counters().probes > sent or "c did not" in (status.problem or "")
-
-    held = fleet.until(has_chosen)
-    fleet.until(lambda status: status.time > held.time + 6)
+    assert "hopfleet lost" in fleet.round("resume", status=1)
     assert site.emulator.counters().probes == sent
 
 
@@ -66,28 +66,22 @@ def test_snapshots_wait_for_the_late_replica_that_has_the_block(site):
     fleet.start("ab")
     until_it_waits_for_c(site, fleet, sent)
     fleet.start("c")
-    fleet.until(lambda status: "only the files on c were edited" in (status.problem or ""))
-    fleet.round("reload")
+    assert "a, c differ in blocklist" in fleet.confirm(status=1)
+    fleet.confirm("--from=c")
     assert site.eventually(fleet.client.manifest).missing.targets.keys() == {"blocked"}
     assert site.emulator.counters().probes == sent
 
 
-def test_the_operator_can_go_on_without_it(site):
-    fleet, sent = blocked_on_c_after_a_snapshot(site)
-    fleet.start("ab")
-    until_it_waits_for_c(site, fleet, sent)
-    fleet.round("reload", "--from=a")
-    until_agents_are_back(fleet)
-    site.eventually(lambda: site.emulator.counters().probes > sent)
-    fleet.start("c")
-    fleet.until(lambda status: "only the files on c were edited" in (status.problem or ""))
-
-
-def test_agents_that_have_restarted_wait_for_it_too(site):
+def test_the_operator_can_go_on_without_it_though_the_agents_have_restarted(site):
     fleet, sent = blocked_on_c_after_a_snapshot(site, OWN_DISKS)
     fleet.restart_agents(OWN_DISKS)
     fleet.start("ab")
-    until_it_waits_for_c(site, fleet, sent)
+    site.run("lost", "c", CONFIG)
+    fleet.until(lambda status: "remember a block of ::/0" in (status.problem or ""))
+    assert "c did not answer" in site.run("confirm", CONFIG, status=1)
+    assert site.emulator.counters().probes == sent
+    assert "drop their block of ::/0" in site.run("confirm", "--from=a", CONFIG)
+    site.eventually(lambda: site.emulator.counters().probes > sent)
 
 
 def test_snapshots_that_pass_for_a_clean_stop_lose_no_result_that_the_third_replica_has(site):
@@ -103,12 +97,7 @@ def test_snapshots_that_pass_for_a_clean_stop_lose_no_result_that_the_third_repl
     before = receipts()
     fleet.round("resume")
     site.eventually(lambda: receipts() > before + 10)
-    fleet.stop()
-    data, later = site.directory / "data" / "c", site.directory / "later"
-    data.rename(later)
-    go_back()
-    shutil.rmtree(data)
-    later.rename(data)
+    go_back("ab")
     fleet.start("ab")
     until_it_waits_for_c(site, fleet, site.emulator.counters().probes)
     fleet.start("c")
@@ -133,6 +122,7 @@ def test_a_block_that_is_in_no_backup_and_no_file_holds_until_it_is_lifted_by_na
     blocklist.write_text("")
     fleet.restart_agents(OWN_DISKS)
     restore()
+    fleet.confirm()
     fleet.until(lambda status: "agents keep a block of ::/0" in (status.problem or ""))
     fleet.round("reload")
     fleet.round("start", "--wait")
@@ -144,7 +134,7 @@ def test_a_block_that_is_in_no_backup_and_no_file_holds_until_it_is_lifted_by_na
     fleet.until(lambda status: "agents keep" not in (status.problem or ""))
 
 
-def test_a_forgotten_block_and_cut_hold_at_agents_that_never_heard_of_them(site):
+def test_a_block_and_a_cut_that_nobody_remembers_wait_for_the_operator(site):
     fleet = Deployment(site, "a", "embedded", every_hours=0)
     fleet.restart_agents(OWN_DISKS)
     blocklist, host = site.directory / "blocklist.txt", host_that_answers(site.network)
@@ -159,19 +149,21 @@ def test_a_forgotten_block_and_cut_hold_at_agents_that_never_heard_of_them(site)
     fleet.stop()
     blocklist.write_text("")
     fleet.configure()
-    for name in "v001", "v002":
+    for name in "v000", "v001", "v002":
         (site.directory / "agents-disks" / "agents" / f"{name}.mem").unlink()
     fleet.restart_agents(OWN_DISKS)
     restore()
-    fleet.until(lambda status: "agents remember rate = 20" in (status.problem or ""))
-    assert "rate = 20" in fleet.round("reload", status=1)
-    fleet.configure(rate=20)
-    fleet.round("reload")
-    fleet.round("start", "--wait")
+    held = fleet.until_held()
+    for action in "start", "reload":
+        assert "hopfleet confirm" in fleet.round(action, status=1)
+    with pytest.raises(HopfleetError, match="hopfleet confirm"):
+        fleet.client.trace("v001", host)
+    fleet.stop()
+    fleet.start()
+    fleet.until(lambda status: status.time > held.time + 10)
     assert site.emulator.counters().probes == 0
-    until_agents_are_back(fleet)
-    fleet.round("reload", "--from=a")
-    assert fleet.client.trace("v001", host).hops
+    fleet.confirm()
+    assert site.eventually(lambda: fleet.client.trace("v001", host)).hops
 
 
 def backed_up(site, fleet):
@@ -190,8 +182,8 @@ def backed_up(site, fleet):
     return restore
 
 
-@pytest.mark.parametrize(("agents", "next_map"), [("running", 4), ("restarted", 4), ("wiped", 2)])
-def test_a_restore_uses_no_lost_id_again_nor_a_number_that_an_agent_knows(site, agents, next_map):
+@pytest.mark.parametrize("agents", ["running", "wiped"])
+def test_a_restore_uses_no_lost_id_or_number_again(site, agents):
     fleet = Deployment(site, "a", "embedded", every_hours=0)
     fleet.restart_agents(OWN_DISKS)
     (site.directory / "blocklist.txt").write_text("::/0")
@@ -204,8 +196,9 @@ def test_a_restore_uses_no_lost_id_again_nor_a_number_that_an_agent_knows(site, 
     lost = {fleet.client.manifest(version).id for version in (2, 3)}
     if agents != "running":
         fleet.stop()
-        fleet.restart_agents(OWN_DISKS if agents == "restarted" else "--data=empty-disks")
+        fleet.restart_agents("--data=empty-disks")
     restore()
+    fleet.confirm()
 
     def is_on_standby():
         with pytest.raises(HopfleetError) as refusal:
@@ -214,7 +207,8 @@ def test_a_restore_uses_no_lost_id_again_nor_a_number_that_an_agent_knows(site, 
 
     site.eventually(is_on_standby)
     fleet.round("start", "--wait")
-    assert fleet.client.versions() == [1, next_map]
+    kept, next_map = fleet.client.versions()
+    assert kept == 1 and next_map > 3
     assert fleet.client.manifest(next_map).id not in lost
 
 
@@ -231,9 +225,10 @@ def test_a_round_in_the_backup_keeps_its_saved_results_and_the_next_skips_the_lo
     until_agents_are_back(fleet)
     sent = site.emulator.counters().probes
     restore()
+    fleet.confirm()
     until_agents_are_back(fleet)
     fleet.round("pause")
     assert fleet.client.status().round.number == 1
     fleet.round("cancel", "--wait")
     assert fleet.client.manifest(1).probes > site.emulator.counters().probes - sent
-    assert "Round 3 has started" in fleet.round("start")
+    assert json.loads(fleet.round("start", "--json"))["round"] > 2

@@ -1,9 +1,10 @@
 """The set of replicas changes by a restore, and in no other way."""
 
 import re
-import shutil
 
-from tests.support.deployment import PORTS, Deployment, free_range
+import pytest
+
+from tests.support.deployment import CONFIG, PORTS, Deployment, free_range
 from tests.support.etcd import needs_etcd
 
 
@@ -32,10 +33,52 @@ def test_a_backup_is_restored_on_more_replicas(site):
     fleet.round("start", "--wait")
     first = fleet.client.manifest()
     fleet.stop()
-    backup = data.rename(site.directory / "backup")
-    for name in "xyz":
-        shutil.copytree(backup / "a" / "store", data / name / "store")
+    backup, old = (
+        data.rename(site.directory / "backup"),
+        (site.directory / "fleet.toml").read_text(),
+    )
     fleet = Deployment(site, "xyz", "embedded", every_hours=0)
-    fleet.until_up()
+    (site.directory / "old.toml").write_text(old.replace(str(data), str(backup)))
+    site.run("retire", "--config=old.toml", "--name=a")
+    fleet.stop()
+    for name in "xyz":
+        site.run("restore", backup / "a" / "store", CONFIG, f"--name={name}", "--retired=a")
+    fleet.start()
+    fleet.confirm()
     fleet.round("start", "--wait")
-    assert (fleet.client.manifest(1), fleet.client.versions()) == (first, [1, 2])
+    assert fleet.client.manifest(1) == first and len(fleet.client.versions()) == 2
+
+
+def test_a_restore_waits_until_each_replica_that_it_leaves_out_is_gone(site):
+    fleet, root = Deployment(site, "abc", "embedded", every_hours=0), site.directory
+    fleet.until_up()
+    site.run("backup", CONFIG, "--out=backup")
+    lone = (root / "fleet.toml").read_text().partition('[[replica]]\nname = "b"')[0]
+    (root / "lone.toml").write_text(lone.replace('/data"', '/elsewhere"'))
+    restore = "restore", "backup", "--config=lone.toml", "--name=a"
+    fleet.stop("a")
+    assert "still runs, with b at" in site.run(*restore, "--lost=b", "--lost=c", status=2)
+    assert "in use" in site.run("retire", CONFIG, "--name=b", status=2)
+    fleet.stop("bc")
+    site.run("retire", CONFIG, "--name=b")
+    assert "leaves out c at" in site.run(*restore, "--retired=b", status=2)
+    assert not (root / "elsewhere" / "a").exists()
+    site.run(*restore, "--retired=b", "--lost=c")
+    assert "retired" in site.run("coordinator", CONFIG, "--name=b", status=2)
+
+
+@needs_etcd
+@pytest.mark.parametrize("stopped", ["abc", "bc"])
+def test_the_others_wait_for_a_replica_until_it_is_named_as_lost(site, stopped):
+    fleet = Deployment(site, "abc", "etcd", every_hours=0)
+    fleet.until_up()
+    fleet.round("pause")
+    assert "c is running" in site.run("lost", "c", CONFIG, status=2)
+    assert "no majority" in site.run("lost", "b", "c", CONFIG, status=2)
+    fleet.stop(stopped)
+    fleet.start(stopped[:-1])
+    assert "hopfleet lost" in fleet.round("resume", status=1)
+    site.run("lost", "c", CONFIG)
+    assert fleet.until(bool).paused and "Resumed" in fleet.round("resume")
+    fleet.start("c")
+    fleet.until_up()

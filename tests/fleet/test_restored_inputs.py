@@ -6,7 +6,7 @@ import pytest
 
 from hopfleet.core import addresses
 from hopfleet.core.errors import HopfleetError
-from tests.support.deployment import Deployment
+from tests.support.deployment import CONFIG, Deployment
 
 
 def test_a_restored_round_sends_nothing_until_the_files_are_read(site):
@@ -39,14 +39,14 @@ def test_a_restored_round_sends_nothing_until_the_files_are_read(site):
     fleet.until(lambda status: {each.state for each in status.replicas} == {"up"})
     sent = site.emulator.counters().probes
     fleet.round("resume")
-    held = fleet.until(lambda status: sum(agent.alive for agent in status.agents) == 3)
+    held = fleet.until_held()
     fleet.until(lambda status: status.time > held.time + 6)
     assert site.emulator.counters().probes == sent
-    fleet.until(lambda status: "only the files on b were edited" in (status.problem or ""))
-    with pytest.raises(HopfleetError, match="files"):
+    with pytest.raises(HopfleetError, match="hopfleet confirm"):
         fleet.client.trace("v000", addresses.text(site.network.target(0)))
 
-    assert "Reloaded the files on b" in fleet.round("reload")
+    assert "a, b differ in blocklist" in fleet.confirm(status=1)
+    assert "goes on with the files on b" in fleet.confirm("--from=b")
     site.eventually(fleet.client.versions)
     assert site.emulator.counters().probes == sent
     (site.directory / "a" / "blocklist.txt").write_text("2001:db8::/32")
@@ -77,11 +77,13 @@ def test_a_backups_inputs_hold_though_the_control_store_knows_later_rounds(site,
         return "on the blocklist" in str(refusal.value)
 
     if is_file_outdated:
-        assert "would unblock ::/0" in fleet.round("start", status=1)
+        assert "would unblock ::/0" in fleet.confirm(status=1)
         blocklist.write_text("::/0")
+    fleet.confirm()
     site.eventually(is_refused)
     fleet.round("start", "--wait")
-    assert fleet.client.versions() == [1, 3]
+    kept, latest = fleet.client.versions()
+    assert kept == 1 and latest > 2
     assert site.emulator.counters().probes == 0
 
 
@@ -95,6 +97,7 @@ def test_a_replica_that_was_away_at_a_restart_has_its_files_read_when_it_comes(s
     (site.directory / "c" / "blocklist.txt").write_text("::/0")
     sent = site.emulator.counters().probes
     fleet.start("ab")
+    site.run("lost", "c", CONFIG)
     site.eventually(lambda: site.emulator.counters().probes > sent)
     fleet.start("c")
     fleet.until(lambda status: "only the files on c were edited" in (status.problem or ""))

@@ -123,8 +123,10 @@ def test_a_round_goes_on_through_an_upgrade_a_growth_and_a_backup_and_ends_after
             shutil.rmtree(each)
         (root / "confirmed").rename(root / "receipts")
         for name in "abc":
-            assert "now has map 1" in site.run("restore", "backup", CONFIG, f"--name={name}")
+            said = site.run("restore", "backup", CONFIG, f"--name={name}", "--lost=d", "--lost=e")
+            assert "now has map 1" in said
         fleet.start()
+        fleet.confirm()
         fleet.restart_agents("--receipts=receipts")
         until_probing(fleet)
         fleet.configure(shards=2)
@@ -202,35 +204,41 @@ def test_a_restore_renames_a_replica_on_its_own_machine(site):
     assert "revoked" in site.run("access", "list", CONFIG)
 
 
-def test_a_restore_brings_back_no_revoked_token_and_no_maps_number(site):
+def test_a_restore_brings_back_no_revoked_token_and_no_maps_number(site, monkeypatch):
     fleet, root = Deployment(site, "a", "embedded", every_hours=0), site.directory
     (root / "blocklist.txt").write_text("::/0")
     fleet.until_up()
     fleet.round("reload")
+    tokens = {}
     for name in "gone", "renewed", "stays":
-        site.run("access", "grant", name, CONFIG)
+        tokens[name] = site.run("access", "grant", name, "--scope=operate", CONFIG).strip()
     site.run("backup", CONFIG, "--out=backup")
     for words in "revoke renewed", "grant renewed", "revoke --agent=v001", "revoke gone":
         site.run("access", *words.split(), CONFIG)
-    site.eventually(lambda: any(b"gone" in each.read_bytes() for each in root.rglob("v000.mem")))
     fleet.stop()
     for each in "a", "a.api", "a.control":
         shutil.rmtree(root / "data" / each)
     assert "gone, renewed, stays" in site.run("restore", "backup", CONFIG, "--name=a")
     fleet.start()
 
-    def revoked():
-        rows = json.loads(site.run("access", "list", "--json", CONFIG))
-        return {each["name"] for each in rows if each["access"] == "revoked"}
+    def resume_as(name, status):
+        with monkeypatch.context() as patch:
+            patch.setenv("HOPFLEET_TOKEN", tokens[name])
+            return site.run("round", "resume", f"--api={fleet.apis['a']}", status=status)
 
-    assert site.eventually(lambda: revoked() == {"gone", "renewed", "v001"})
-    fleet.round("start", "--wait")
+    fleet.until_held()
+    assert "hopfleet confirm" in resume_as("gone", 1)
+    site.run("access", "revoke", "gone", CONFIG)
+    fleet.confirm()
+    assert "needs a token" in resume_as("gone", 2) and "Resumed" in resume_as("stays", 0)
+    first = json.loads(fleet.round("start", "--wait", "--json"))["round"]
     for agent in fleet.agents:
         agent.kill()
     fleet.stop()
-    site.run("restore", "backup", CONFIG, "--name=a")
+    assert ": renewed, stays" in site.run("restore", "backup", CONFIG, "--name=a")
     fleet.start()
-    assert "Round 2 has started" in fleet.round("start")
+    fleet.confirm()
+    assert json.loads(fleet.round("start", "--json"))["round"] > first
 
 
 def test_a_backup_that_is_damaged_anywhere_replaces_nothing(site):

@@ -6,6 +6,7 @@
 import importlib
 import json
 import pkgutil
+from itertools import product
 from pathlib import Path
 
 import msgspec
@@ -18,6 +19,8 @@ from hopfleet.coordinator.state import Seat, State
 from hopfleet.net import Method
 
 RELEASED = Path(__file__).parents[1] / "data" / "messages.json"
+# Agents of the last release carry on when these are refused.
+WITHDRAWN = "swap", "revocations"
 
 
 def shape(kind, structs):
@@ -86,6 +89,8 @@ def breaches(old, new):
 def test_the_messages_have_only_grown_since_the_last_release():
     released = json.loads(RELEASED.read_text())
     assert len(released["messages"]) > 80
+    for name, part in product(WITHDRAWN, ("request", "reply")):
+        released["messages"].pop(f"{name} {part}", None)
     assert not breaches(released, current())
 
 

@@ -10,9 +10,11 @@ from types import SimpleNamespace
 import pytest
 
 from hopfleet.coordinator import events
+from hopfleet.coordinator.recovery import heeded
 from hopfleet.core.events import Reading
+from hopfleet.core.history import Memory, next_edition
 from hopfleet.events import log
-from hopfleet.store import Fenced, files
+from hopfleet.store import Fenced, disk, files
 from hopfleet.store.chain import kept_chain
 from tests.store.test_backups import back_up, restore
 from tests.support.events import change
@@ -25,12 +27,11 @@ class Leader(events.EventWriter):
 
     def __init__(self, cluster, epoch, webhook=None):
         chain = cluster.client(f"leader{epoch}").events(epoch)
-        self.told = self.remembered = 0
+        self.remembered = 0
         super().__init__(
             SimpleNamespace(webhook=webhook, credentials=None),
             chain,
             lambda: True,
-            lambda: self.told,
             lambda: self.remembered,
         )
         self.running = asyncio.create_task(self.until_fenced())
@@ -187,10 +188,17 @@ async def test_a_webhook_gets_no_events_from_while_there_was_none(cluster, monke
 
 
 @pytest.mark.parametrize(
-    ("edition", "id"),
-    [(7, 0), (0, 2), pytest.param(0, 0, marks=known_issue("Events' ids after snapshots"))],
+    "shown_by",
+    [
+        "the files",
+        "an edition",
+        "an id",
+        pytest.param("nothing", marks=known_issue("Unreported snapshots of all disks")),
+    ],
 )
-async def test_nor_after_snapshots_that_an_agent_tells_of(cluster, edition, id):
+async def test_nor_after_snapshots(cluster, monkeypatch, shown_by):
+    if shown_by != "the files":
+        monkeypatch.setattr(disk, "_home", lambda _: (1, 1))
     await (await cluster.start()).settle()
     assert await (leader := Leader(cluster, 1)).takes(change("kept"))
     snapshots = [cluster.back_up(index) for index in range(3)]
@@ -199,9 +207,10 @@ async def test_nor_after_snapshots_that_an_agent_tells_of(cluster, edition, id):
     for index, snapshot in enumerate(snapshots):
         cluster.restore(index, snapshot)
     await (await cluster.start()).settle()
+    if shown_by == "an edition":
+        await heeded(cluster.client(), [Memory(next_edition([]))])
     for epoch in 2, 3:
-        (leader := await Leader(cluster, epoch).ready()).told = edition
-        leader.remembered = id
+        (leader := await Leader(cluster, epoch).ready()).remembered = 2 * (shown_by == "an id")
         assert await leader.takes(change(epoch))
     kept, first, second = (each.id for each in leader.saved.events)
     assert kept == 1 and 2 < first == second - 1

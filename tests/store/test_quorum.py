@@ -1,16 +1,12 @@
 """Majorities are counted by the replicas' own list, whatever a caller was told."""
 
 import asyncio
-import errno
 
 import pytest
 
-from hopfleet.net import Client
-from hopfleet.store import Store, disk, server
+from hopfleet.store import Store
 from hopfleet.store.disk import read_marks
 from hopfleet.store.marks import Marks
-from hopfleet.store.protocol import MERGE
-from hopfleet.store.server import take_published
 from tests.store.test_backups import back_up, restore
 from tests.support.store import batch, numbers, stalls
 
@@ -98,38 +94,6 @@ async def test_one_that_missed_a_growth_does_not_take_the_newcomers_for_removed(
     cluster.addresses = cluster.addresses[:3]
     await (await cluster.start(2)).settle()
     assert not read_marks(cluster.directory(2)).removed
-
-
-@pytest.mark.parametrize("is_ours", [True, False])
-async def test_one_that_cannot_catch_up_is_awaited_only_until_it_is_copied(
-    cluster, monkeypatch, is_ours
-):
-    async def outliers():
-        clients = (Client(cluster.switch.network("client"), at) for at in cluster.addresses)
-        return await store.outliers([await each.call(MERGE, Marks()) for each in clients])
-
-    def write(path, state, write=disk._write_state):
-        if cluster.directory(2) in path.parents:
-            raise OSError(errno.ENOSPC, "No space left on device")
-        write(path, state)
-
-    await (await cluster.start()).settle()
-    log = await (store := cluster.client()).take_over(1, 0, epoch=1)
-    cluster.crash(2)
-    await log.save(batch(1))
-    (segment,) = cluster.running[0][0]._disk.held
-    await disk.Disk(cluster.directory(2)).append(segment, [(2, b"only here")])
-    if not is_ours:
-        other = Marks(names=frozenset({7}), is_named=True)
-        disk._write_state(cluster.directory(2) / disk.STATE, disk._State(other))
-    monkeypatch.setattr(disk, "_write_state", write)
-    monkeypatch.setattr(server, "take_published", lambda *_: asyncio.sleep(0))
-    await cluster.start(2)
-    await asyncio.sleep(5)
-    assert await outliers() == ([0, 1] if is_ours else [2])
-    monkeypatch.setattr(server, "take_published", take_published)
-    await asyncio.sleep(5)
-    assert not cluster.serving(2) and await outliers() == ([] if is_ours else [2])
 
 
 async def test_a_disk_from_before_a_growth_from_one_has_no_vote(cluster):

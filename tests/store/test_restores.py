@@ -10,7 +10,6 @@ import pytest
 
 from hopfleet.store import Fenced, KeptMaps, Lost, disk, files, segments, server, shelf
 from hopfleet.store.shelf import Shelf
-from tests.support.known import known_issue
 from tests.support.maps import Sketch
 from tests.support.store import Cluster, batch, flip_bit, map_text, numbers, stalls
 
@@ -31,16 +30,15 @@ async def test_a_backup_of_a_stopped_replica_is_not_taken_for_a_clean_stop(clust
     assert numbers(await cluster.client().read(1)) == [7]
 
 
-@pytest.mark.parametrize(
-    "has_witness",
-    [True, pytest.param(False, marks=known_issue("A disk snapshot can pass for a clean stop"))],
-)
+@pytest.mark.parametrize("has_witness", [True, False])
 async def test_nor_is_a_snapshot_of_its_whole_disk(cluster, monkeypatch, has_witness):
     monkeypatch.setattr(disk, "_home", lambda _: (1, 1))
     await (await cluster.start()).settle()
     cluster.stop(*[1] if has_witness else [])
     snapshot = cluster.back_up(1)
+    cluster.lost = () if has_witness else [2]  # which then never hears of this start
     await (await cluster.start(*[1] if has_witness else [0, 1])).settle()
+    cluster.lost = ()
     cluster.switch.isolate("r2")
     await (await cluster.client().take_over(1, 0, epoch=1)).save(batch(7))
     cluster.stop()

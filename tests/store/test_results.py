@@ -224,15 +224,41 @@ async def test_a_fence_survives_the_loss_of_a_disk_that_held_it(cluster):
         await old.save(batch(2))
 
 
-async def test_after_a_clean_stop_a_bare_majority_resumes(cluster):
+@pytest.mark.parametrize("end", ["stop", "crash"])
+async def test_a_bare_majority_resumes_only_once_the_operator_names_the_lost_one(cluster, end):
     await saved_on_0_and_1_only(cluster, 1, 2)
-    cluster.stop()
+    getattr(cluster, end)()
     cluster.switch.heal()
     await cluster.start(1, 2)
+    for cluster.lost in (), [2]:
+        assert await stalls(cluster.client().read(1))
+    cluster.lost = [0]
     assert numbers((await owner(cluster, 3, epoch=2)).saved) == [1, 2]
+    assert not (await cluster.client().highest()).is_held
+
+
+@pytest.mark.parametrize("disk", ["empty", "copy"])
+async def test_that_word_makes_no_majority_of_a_disk_that_is_known_to_be_another(cluster, disk):
+    await (await cluster.start()).settle()
+    copy = cluster.back_up(1)
     cluster.crash()
-    await cluster.start(1, 2)
-    assert await stalls(cluster.client().read(1))  # that stop was not clean
+    cluster.restore(1, copy) if disk == "copy" else cluster.wipe(1)
+    cluster.lost = [0]
+    assert await stalls((await cluster.start(1, 2)).client().highest())
+
+
+@pytest.mark.parametrize("size", [1, 3])
+async def test_empty_disks_found_no_fleet_by_themselves(cluster, size):
+    cluster = Cluster(cluster.root, size)
+    await (await cluster.start()).client().publish(1, 1, cluster.built("a"), epoch=1)
+    cluster.may_found = False
+    for index in range(size):
+        cluster.wipe(index)  # while in use
+    assert await stalls(cluster.client().highest())
+    cluster.crash()
+    assert await stalls((await cluster.start()).client().highest())
+    cluster.may_found = True
+    assert not (await cluster.client().highest()).is_held
 
 
 async def test_a_clean_stop_is_not_trusted_once_files_are_gone(cluster):

@@ -102,5 +102,13 @@ class Deployment:
     def round(self, *arguments, status=0):
         return self.site.run("round", *arguments, CONFIG, status=status)
 
+    def until_held(self):
+        return self.until(lambda status: "hopfleet confirm" in (status.problem or ""))
+
+    def confirm(self, *arguments, status=0):
+        self.until_held()
+        self.until_up()
+        return self.site.run("confirm", *arguments, CONFIG, status=status)
+
     def until(self, holds):
         return self.site.eventually(lambda: holds(status := self.client.status()) and status)

@@ -55,6 +55,9 @@ class Jobs:
     async def save_job(self, round, job, epoch):
         self.saved[round] = await self.stage_job(round, job)
 
+    async def rounds_with_jobs(self):
+        return sorted(self.saved)
+
     async def fence_job(self, round, epoch):
         return round in self.saved
 
@@ -106,7 +109,7 @@ class Loaders:
 
     def restore(self, backup):
         _next_tick(self.root)
-        self.jobs.saved, self.state = dict(backup[0]), replace(backup[1], unchecked=True)
+        self.jobs.saved, self.state = dict(backup[0]), replace(backup[1], unchecked=True, held=True)
         for name in NAMES:
             shutil.rmtree(data := self.root / name / "data" / name)
             data.mkdir()
@@ -115,7 +118,7 @@ class Loaders:
         leader = min(set(NAMES) - self.down)
         loaded = asyncio.run(chore(self.config(leader), leader, 1, self.state, *more))
         self.jobs.saved.update(loaded.staged)
-        self.state = replace(self.state, round=loaded.round, unchecked=False)
+        self.state = replace(self.state, round=loaded.round, unchecked=False, held=False)
         if blocks := asyncio.run(read_blocks(self.config(leader), leader, self.state.latest_round)):
             self._at_agent = guard._merged(self._at_agent, blocks)
         return loaded
@@ -127,6 +130,9 @@ class Loaders:
 
     def reload(self, source=None):
         return self._run(loading.revise, source)
+
+    def confirm(self, source=None):
+        return self._run(loading.confirm, source)
 
     def resume(self):
         return self._run(loading.resume)

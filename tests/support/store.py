@@ -37,6 +37,7 @@ class Cluster:
         self.switch = Switch(delay_s=0.001)
         self.addresses = [f"r{index}:1" for index in range(size)]
         self.running = {}
+        self.lost, self.may_found = (), True  # as the operator says
         self.names = itertools.count()
 
     def directory(self, index):
@@ -45,7 +46,8 @@ class Cluster:
     async def start(self, *indexes):
         for index in indexes or range(self.size):
             network = self.switch.network(f"r{index}")
-            replica = StoreServer(network, self.addresses, index, self.directory(index))
+            words = lambda: self.lost, lambda: self.may_found
+            replica = StoreServer(network, self.addresses, index, self.directory(index), *words)
             server = Server(network)
             replica.mount(server)
             await server.listen(self.addresses[index])

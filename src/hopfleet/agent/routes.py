@@ -11,7 +11,6 @@ from typing import NoReturn
 
 from hopfleet.agent.guard import Guard
 from hopfleet.core.directory import Directory
-from hopfleet.core.history import History
 from hopfleet.core.probes import MAX_DOUBT_S, Ask, Grant
 from hopfleet.core.release import RELEASE
 from hopfleet.net import Client, Network, RpcError
@@ -101,14 +100,12 @@ class Line:
             self._reach = delivery.reach
             if history := self._reach.directory.history:
                 self._guard.hear(history)
-            self._guard.hear_of_revocations(self._reach.directory.revocations)
             self._guard.hear_of_event(self._reach.directory.event)
             self._changed()
         directory, memory = self._reach.directory, self._guard.memory
-        if directory.event < memory.event or not (directory.history or History()).covers(memory):
+        if directory.event < memory.event or not self.is_current:
             self._has_word.set()
-        is_informed = self.is_current and not self._guard.lacks(directory.forgotten)
-        for parcel in () if is_informed else delivery.grants:
+        for parcel in () if self.is_current else delivery.grants:
             parcel.body.probes = []
         if self._guard.blocked:
             self._put_off_blocked(delivery.grants)

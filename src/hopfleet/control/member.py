@@ -2,7 +2,8 @@
 
 No disk can tell that it is old, so every start is treated alike. If the others have a quorum, the
 member rejoins as a learner with an empty directory. If not, it waits until *all* members have
-stopped and shown their logs, and follows `restart.plan_restart`.
+stopped and shown their logs, and follows `restart.plan_restart`. One that the operator names as
+lost counts as empty.
 """
 
 import asyncio
@@ -24,6 +25,7 @@ from msgspec.structs import replace
 from hopfleet.control import membership, refuge
 from hopfleet.control.daemon import Member, find_etcd, run_etcd
 from hopfleet.control.etcd import NO_OP, WRITE_TIMEOUT_S, EtcdStore, Gateway, Json
+from hopfleet.control.losses import Losses
 from hopfleet.control.placing import Placing
 from hopfleet.control.restart import (
     Disk,
@@ -119,6 +121,7 @@ class _Guard:
         self._cluster = EtcdStore([member.client for member in others], etcd_file(credentials))
         self._gateway = Gateway(etcd_file(credentials))
         self._placing = Placing(me, members, self._gateway)
+        self._losses = Losses()
         self._status = _Status()
         self._crashed = False
         self._cut_from = frozenset[str]()  # when its etcd was last stopped
@@ -128,6 +131,7 @@ class _Guard:
         self._server.handle(
             _STATUS, lambda *_: replace(self._status, remoteness_s=self._placing.remoteness_s)
         )
+        self._losses.mount(self._server)
         await self._server.listen(self._me.guard)
         refuge.clear(self._etcd_dir)
         while True:
@@ -205,6 +209,8 @@ class _Guard:
             reason = f"no word from {', '.join(absent)}" if absent else "the others have no leader"
             attempts = {0} if has_earlier_release(disks) else {d.attempt for d in disks.values()}
             attempt = max(attempts)
+            for name in self._losses.names.intersection(absent):
+                disks[name] = Disk(name, None, cut_from=frozenset(statuses), attempt=attempt)
             # Two equal surveys prove that all were stopped at one instant between them.
             if len(disks) == len(self._members) and disks == before and len(attempts) == 1:
                 try:
@@ -246,7 +252,8 @@ class _Guard:
                 for status in statuses
             )
             unheard = frozenset(self._guards.keys() - heard.keys())
-            are_all_back = not unheard or any(status.is_stalled for status in statuses)
+            awaited = unheard - self._losses.names
+            are_all_back = not awaited or any(status.is_stalled for status in statuses)
             if are_all_back and voters < majority(len(self._members)):
                 self._cut_from = unheard
                 log.warning("%s stops its etcd, to compare logs with the others", self._me.name)

@@ -16,9 +16,9 @@ log = logging.getLogger(__name__)
 
 async def change_access(store: Store, wanted: Entry | None) -> list[Entry]:
     """Save it as the last word on its name, and return all entries. A repeat is harmless."""
-    if wanted is None:
-        return list((await store.settled_access()).values())
     entries = await store.access()
+    if wanted is None:
+        return list(entries.values())
     last = entries.get(wanted.key)
     is_new_token = bool(wanted.digest)
     if last and not (last.revoked or wanted.revoked) and wanted.digest in ("", last.digest):

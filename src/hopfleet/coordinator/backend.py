@@ -13,7 +13,7 @@ from hopfleet.coordinator.catalogue import Catalogue
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.detours import Route
 from hopfleet.coordinator.operator import ANSWER_TIMEOUT_S
-from hopfleet.coordinator.state import LEADER
+from hopfleet.coordinator.state import HELD, LEADER
 from hopfleet.coordinator.status import gather_status
 from hopfleet.coordinator.view import ASK_TIMEOUT_S, View
 from hopfleet.core import addresses
@@ -83,7 +83,9 @@ class FleetBackend:
         return leader
 
     async def access(self) -> list[Entry]:
-        return list((await self._view.store.settled_access()).values())
+        if self._view.config.source and (await self._view.store.highest()).is_held:
+            raise Unavailable(HELD)
+        return list((await self._view.store.access()).values())
 
     async def events(self, query: Query) -> Page:
         return await reporting.ask_leader(self._view, reporting.READ, query)
@@ -100,6 +102,8 @@ class FleetBackend:
 
     async def _ask_for_shard(self) -> None:
         await (view := self._view).refresh()
+        if view.state.held:
+            raise Refused(HELD)
         if view.state.duty:
             return
         leader = view.client(seat.address) if (seat := view.seats.get(LEADER)) else None

@@ -136,6 +136,7 @@ COMMAND: Method[Command | Order, Obeyed] = Method(
 ACCESS: Method[Entry | None, list[Entry]] = Method(
     "replica.access", cast(type, Entry | None), list[Entry], callers=_STAFF
 )
+CONFIRM = Method("replica.confirm", Order, Obeyed, callers=_STAFF)  # a reload that ends a hold
 FLEET_STATUS = Method("replica.status", type(None), FleetStatus, callers=_STAFF)
 FORECAST = Method("replica.forecast", type(None), Forecast, callers=_STAFF)
 IDENTITIES = Method(
@@ -165,7 +166,7 @@ BRIEF = Method("worker.brief", Briefing, WorkerReport)
 OFFER = Method("worker.offer", Offer, type(None))
 
 # All that a replica passes on for an operator, since it does so with its own certificate.
-FOR_OPERATORS = COMMAND, ACCESS, FLEET_STATUS, FORECAST, IDENTITIES, LEADS
+FOR_OPERATORS = COMMAND, CONFIRM, ACCESS, FLEET_STATUS, FORECAST, IDENTITIES, LEADS
 
 # Shards and the keeper. The number is the round that the caller means.
 LEAVE = Method("role.leave", int, type(None))

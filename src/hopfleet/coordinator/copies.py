@@ -124,20 +124,10 @@ class Survey:
         self._in_force, self._seen = self._standing.parts, self._standing.seen
         self._past = {(each.part, each.value): each for each in self._standing.past}
         self.complete = [name for name, copy in copies.items() if fingerprint(copy.parts)]
-        # Then a forgotten `reload --from` may have put a copy in force that nobody has edited.
-        self.has_gone_back = False
 
     @property
     def current(self) -> list[str]:
         return [name for name in self.complete if self.copies[name].parts == self._in_force]
-
-    @property
-    def is_restored(self) -> bool:
-        """Whether no replica is the one that the stored inputs knew under its name."""
-        return not any(
-            name in self._seen and self._seen[name].tenancy == copy.tenancy
-            for name, copy in self.copies.items()
-        )
 
     @property
     def emptied(self) -> list[str]:
@@ -178,15 +168,18 @@ class Survey:
             raise Unchosen(advice, holders[0])
         return Edit(holders, doubt)
 
-    def with_tenancies(self) -> Standing:
-        """An earlier release's standing, with whose disks these are. Every edit stays one."""
-        if not self._in_force:  # no copy tells what they were edited from
-            return self._standing
-        seen = {
-            name: replace(copy, tenancy=self.copies[name].tenancy)
-            for name, copy in self._seen.items()
-        }
-        return replace(self._standing, seen=seen)
+    def agreed(self) -> str:
+        """A replica whose files all have. What the stored inputs say of them may be outdated."""
+        advice = "name the replica whose files are right, with `hopfleet confirm --from NAME`"
+        if self.absent:
+            raise InputError(f"{', '.join(self.absent)} did not answer; {advice}")
+        if not self.complete:
+            raise InputError("no replica has the input files that [job] names")
+        parts = self.copies[first := self.complete[0]].parts
+        for name, copy in self.copies.items():
+            if other := [part for part, value in copy.parts.items() if value != parts[part]]:
+                raise InputError(f"{_files([first, name])} differ in {', '.join(other)}; {advice}")
+        return first
 
     def renewed(self, taken: Standing | None, *, lifts: bool) -> Standing:
         """What to store once the files that `taken` describes, if any, are in force."""
@@ -212,15 +205,7 @@ class Survey:
             part: value
             for part, value in now.parts.items()
             if (part, value) not in self._in_force.items()
-            and (
-                (value, now.stamps[part]) != (seen.parts.get(part), seen.stamps.get(part))
-                or (
-                    self.has_gone_back
-                    and self._may_be_stricter(
-                        self._past.get((part, value), Past(part, value, True))
-                    )
-                )
-            )
+            and (value, now.stamps[part]) != (seen.parts.get(part), seen.stamps.get(part))
         }
 
     def _before(self, name: str) -> Parts:

@@ -33,8 +33,7 @@ log = logging.getLogger(__name__)
 class EventWriter:
     """For one leader's tenure. `saved` holds only what a majority has.
 
-    Disks that go back stay in their generation. Agents tell of that by a `lost_edition`, or by an
-    id that they have `remembered`.
+    Snapshots that have lost only events show by an id that agents have `remembered`.
     """
 
     def __init__(
@@ -42,13 +41,12 @@ class EventWriter:
         config: Config,
         chain: Chain,
         leads: Callable[[], bool],
-        lost_edition: Callable[[], int] = lambda: 0,
         remembered: Callable[[], int] = lambda: 0,
     ) -> None:
         self.saved = EventLog()
         self.is_ready = False
         self.leads = leads
-        self._config, self._chain, self._lost_edition = config, chain, lost_edition
+        self._config, self._chain = config, chain
         self._remembered, self._entries = remembered, 0
         self._waiting: asyncio.Queue[tuple[LogEntry, asyncio.Future[None]]] = asyncio.Queue()
         self._grown = asyncio.Event()
@@ -109,7 +107,7 @@ class EventWriter:
         is_restored = generation and generation.isdisjoint(saved.generation)
         if chain.is_broken or is_restored or self._has_gone_back(saved):
             saved.latest = max(saved.latest, int(IDS_PER_S * time.time()))
-            saved.generation, saved.lost_edition = generation, self._lost_edition()
+            saved.generation = generation
         if not self._config.webhook:
             saved.delivered = None
         elif saved.delivered is None:
@@ -122,8 +120,7 @@ class EventWriter:
         self.saved, self._entries = saved, 0
 
     def _has_gone_back(self, saved: EventLog) -> bool:
-        has_lost_ids = saved.latest < self._remembered() < IDS_PER_S * time.time()
-        return has_lost_ids or self._lost_edition() not in (0, saved.lost_edition)
+        return saved.latest < self._remembered() < IDS_PER_S * time.time()
 
     async def _save(self, record: LogEntry) -> None:
         """By way of `_write`, so that a failure ends the tenure and not only one call."""

@@ -45,6 +45,7 @@ class Greeting(msgspec.Struct, frozen=True):
     generation: Marks = Marks()
     leaked: frozenset[str] = frozenset()  # as in `Config`
     control: str = ""  # the same, unless an earlier release greets
+    may_found: bool = False
 
     def is_backed_by(self, other: "Greeting") -> bool:
         """The other is of the same set, though either may be a step ahead in a growth."""
@@ -100,7 +101,9 @@ def dismissal(config: Config, own: Greeting, answers: Collection[Greeting]) -> s
             f"the fleet has been restored on {', '.join(other.replicas)}, says {other.name}. "
             f"If {own.name} is to take part, restore the same backup here"
         )
-        return retire(config, own.name, reason)
+        with suppress(OSError):
+            reason = retire(config, own.name, reason)
+        return reason
     home = own.homes.get(own.name)
     for other in filter(own.is_backed_by, answers):
         last = other.homes.get(own.name)

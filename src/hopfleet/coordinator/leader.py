@@ -9,18 +9,16 @@ from contextlib import suppress
 from functools import partial
 from typing import NoReturn, TypeVar
 
-import msgspec
 from msgspec.structs import replace
 
 from hopfleet.control.tenure import Tenure, TenureLost
 from hopfleet.coordinator import chores, loading
-from hopfleet.coordinator.budgets import handed_back
 from hopfleet.coordinator.calls import CREW
 from hopfleet.coordinator.catalogue import Catalogue
 from hopfleet.coordinator.processes import Crashed, Died, ForkServer
-from hopfleet.coordinator.recovery import fence_loaders, reminded, squared
-from hopfleet.coordinator.seals import Seals
+from hopfleet.coordinator.recovery import fence_loaders, heeded, squared
 from hopfleet.coordinator.state import (
+    HELD,
     STATE_KEY,
     Phase,
     State,
@@ -31,14 +29,12 @@ from hopfleet.coordinator.state import (
 from hopfleet.coordinator.status import ask_replicas, ask_shards, is_cramped, lack_of_room
 from hopfleet.coordinator.view import View
 from hopfleet.core.errors import HopfleetError, InputError, complaint
-from hopfleet.core.history import MAX_KEPT, Budgets, Kept, last_editions, next_edition
-from hopfleet.core.job import Parts, Schedule
+from hopfleet.core.history import MAX_KEPT, Kept, last_editions, next_edition, number_by_clock
+from hopfleet.core.job import Schedule
 from hopfleet.core.orders import Command, Obeyed, Order
 from hopfleet.net import Refused, Unavailable
 from hopfleet.relay.calls import BLOCKS, KEPT, MEMORIES, Enquiry
 from hopfleet.store import Fenced, Lost, NotKept, Pause
-from hopfleet.store.marks import Marks
-from hopfleet.store.protocol import CALL_S, MERGE, Holdings
 from hopfleet.store.transfer import together
 
 STEP_S = 0.1
@@ -65,11 +61,11 @@ class Leader:
         self._view, self._tenure, self._children = view, tenure, children
         self._config, self._store = view.config, view.store
         self._catalogue = Catalogue(view.store)
-        self._seals = Seals(view.config.credentials, "budgets")
         self._state = State()
         self._changing = asyncio.Lock()  # held only to write, so a pause waits behind no chore
         self._loading = asyncio.Lock()  # one loader at a time
         self._starting = asyncio.Lock()  # held only to save that a round has begun
+        self._holding = asyncio.Lock()  # from a look at the store's hold until the record has it
         self._reread_at = 0.0
         self._in_office = False
 
@@ -77,11 +73,6 @@ class Leader:
     def leads(self) -> bool:
         """One that is cut off may never hear of its successor, but its authority runs out."""
         return self._in_office and time.monotonic() < self._tenure.authority_until
-
-    @property
-    def lost_edition(self) -> int:
-        """If not 0, it proves that the replicas' disks have gone back in time."""
-        return self._state.recalled.edition if self._state.recalled else 0
 
     @property
     def remembered_event(self) -> int:
@@ -104,8 +95,8 @@ class Leader:
         command, source = order.command, order.source
         log.info("%s asked to %s", order.by, command)
         notes: tuple[str, ...] = ()
-        if self._state.awaited and command in (Command.START, Command.RELOAD) and not source:
-            raise Refused(_awaiting(self._state.awaited))
+        if self._state.held and command in (Command.START, Command.RELOAD):
+            raise Refused(HELD)
         if command is Command.START:
             self._check_idle()
             async with self._loading:
@@ -134,11 +125,31 @@ class Leader:
                 ) from None
         return Obeyed(self._state.latest_round, source, notes)
 
+    async def confirm(self, order: Order) -> Obeyed:
+        """End a restore's hold. The files are in force first, so a crash only keeps it held."""
+        async with self._loading:
+            if not (highest := await self._store.highest()).is_held:
+                return Obeyed(self._state.latest_round)
+            log.info("%s confirms the restore", order.by)
+            used = max(number_by_clock(), self._state.next_round - 1)
+            kept = await self._kept() if order.source else ()
+            chore = partial(loading.confirm, source=order.source)
+            change, loaded = await self._revise(replace(self._state, kept=kept, used=used), chore)
+            async with self._holding:
+                await self._store.confirm(highest.restored_at, used)
+                await self._change(lambda state: replace(change(state), held=False, used=used))
+        await self._spread_inputs()
+        return Obeyed(self._state.latest_round, loaded.source, loaded.notes)
+
+    async def tell_agents(self) -> None:
+        """Of a change, so that they notice if snapshots undo it."""
+        await self._change(await self._new_edition(self._state))
+
     async def take_inputs(self) -> bool:
         """A live trace before the first round needs budgets and a blocklist too."""
         async with self._loading:
             state = self._state
-            if not (state.duty or state.unchecked or self._config.only_round):
+            if not (state.duty or state.unchecked or state.held or self._config.only_round):
                 change, _ = await self._revise(state, loading.take_first)
                 await self._change(lambda state: replace(change(state), stands_by=True))
         return self._state.duty is not None
@@ -207,17 +218,16 @@ class Leader:
                 await self._change(partial(replace, incarnations=incarnations))
 
     async def _prune(self) -> None:
-        if self._state.unchecked or (self._config.source and self._state.schedule is None):
+        state = self._state
+        if state.held or state.unchecked or (self._config.source and state.schedule is None):
             return  # `keep_maps` may be outdated, and an earlier round may hold the only inputs
         round, schedule = self._state.latest_round, self._schedule
         await self._catalogue.prune(round, schedule.keep_maps, schedule.keep_hops)
 
     async def _lead(self) -> NoReturn:
-        await self._await_replicas()
-        if self._state.unchecked:
-            await self._await_agents()
         while True:
-            if self._state.unchecked and time.monotonic() >= self._reread_at:
+            must_read = self._state.unchecked and not self._state.held
+            if must_read and time.monotonic() >= self._reread_at:
                 await self._check_files()
             state = self._state
             if state.phase is Phase.SEALED:
@@ -233,32 +243,9 @@ class Leader:
                         await self._open_due_round()
             await asyncio.sleep(STEP_S)
 
-    async def _await_replicas(self) -> None:
-        """Disks that have gone back can pass for a majority that stopped cleanly. Until the others
-        are back, no log is taken over and nothing is published, unless the operator says so."""
-        while self._state.awaited:
-            if not await self._outliers() and self._state.awaited:
-                raise HopfleetError(
-                    "all replicas are back, and the record may be older than theirs"
-                )
-            await asyncio.sleep(RETRY_S)
-
-    async def _outliers(self) -> list[int]:
-        async def ask(address: str) -> Holdings | None:
-            await self._view.client(address).find_way()
-            return await self._view.ask(address, MERGE, Marks(), CALL_S)
-
-        return await self._store.outliers(await asyncio.gather(*map(ask, self._config.addresses)))
-
-    async def until_logs_are_whole(self) -> None:
-        while self._state.awaited or not self._in_office:
+    async def until_in_office(self) -> None:
+        while not self._in_office:
             await asyncio.sleep(STEP_S)
-
-    async def _await_agents(self) -> None:
-        """After a restore, any one of them may be alone in knowing a block or a map's number."""
-        async with self._loading:
-            if await self._store.until_reminded():
-                await self._change(await self._reminder())
 
     async def _check_files(self) -> None:
         async with self._loading:
@@ -281,14 +268,17 @@ class Leader:
                 if await loading.shows_files(route) and not self._state.unchecked:
                     await self._change(partial(replace, unchecked=True))
 
-    async def _heed_agents(self) -> NoReturn:
-        while True:
+    async def _heed_agents(self) -> None:
+        while self._config.source:
             await asyncio.sleep(TALLY_S)
-            remind = await self._reminder()
-            if remind(self._state) != self._state:
-                await self._change(remind)
-            if (state := self._state).forgotten and not state.unchecked:  # all files were read
-                await self._change(await self._new_edition(state))
+            async with self._holding:
+                remind, before = await self._reminder(), self._state
+                if remind(before) != before:
+                    await self._change(remind)
+            if self._state.held and not before.held:
+                raise HopfleetError("the fleet has gone back, so all must be taken over anew")
+            if self._state.forgotten and not self._state.held:
+                await self.tell_agents()
             if (kept := await self._kept()) != self._state.kept:
                 await self._change(partial(replace, kept=kept))
 
@@ -308,31 +298,26 @@ class Leader:
     async def _reminder(self) -> Callable[[State], State]:
         told = (self._view.ask(each, MEMORIES, None) for each in self._config.addresses)
         memories = {memory for each in await asyncio.gather(*told) for memory in each or ()}
-        fleet = (await self._store.descent()).line if memories else set()
-        signed = list(handed_back(memories, self._seals, fleet))
-        return partial(reminded, memories=memories, signed=signed)
+        highest, lost = await heeded(self._store, memories)
+        event = max((each.event for each in memories), default=0)
+        return lambda state: replace(
+            state, held=highest.is_held, forgotten=lost, event=max(state.event, event)
+        )
 
-    async def _new_edition(
-        self, before: State, parts: Parts | None = None
-    ) -> Callable[[State], State]:
+    async def _new_edition(self, before: State) -> Callable[[State], State]:
         """One that follows the forgotten ones too, so that their agents go on."""
         if before.editions is None:
             return lambda state: state
-        added = (*before.forgotten, next_edition(before.editions + before.forgotten))
+        added = (*before.forgotten, next_edition(before.editions + before.forgotten, before.used))
         await self._store.add_editions(added)
-        fleet = tuple((await self._store.descent()).line)
-        body = msgspec.msgpack.encode(Budgets(added[-1], parts or {}, time.time(), fleet))
-
-        def add(state: State) -> State:
-            editions = last_editions((*added, *(state.editions or ())))
-            budgets = self._seals.sealed(body) if parts else state.budgets
-            return reminded(replace(state, editions=editions, budgets=budgets), ())
-
-        return add
+        return lambda state: replace(
+            state, editions=last_editions((*added, *(state.editions or ()))), forgotten=()
+        )
 
     def _round_is_due(self) -> bool:
         state = self._state
-        if state.phase is not Phase.PUBLISHED or state.paused or time.monotonic() < self._reread_at:
+        is_stopped = state.paused or state.held or time.monotonic() < self._reread_at
+        if state.phase is not Phase.PUBLISHED or is_stopped:
             return False
         if self._config.only_round is not None:
             return not state.has_made(self._config.only_round) and not state.failure
@@ -378,9 +363,8 @@ class Leader:
                 await self._store.adopt_job(number, name, self._tenure.epoch)
         except OSError as error:
             raise HopfleetError(f"the job cannot be saved: {complaint(error)}") from None
-        edit = await self._new_edition(before, loaded.budgets)
+        edit = await self._new_edition(before)
         change = partial(replace, schedule=loaded.schedule, problem=None, unchecked=False)
-        change = partial(change, awaited=())
         if before.unchecked:
             change = partial(change, unread=loaded.unread)
         return lambda state: edit(change(state))
@@ -463,7 +447,6 @@ class Leader:
             state = replace(state, unchecked=True)
         # The last leader may have saved a job, and not lived to say so.
         state = replace(state, incarnations=now, revision=secrets.randbits(63), stands_by=False)
-        state = replace(state, awaited=())
         state = await squared(state, self._store, self._config)
         if self._config.source:
             state = await self._squared_with_agents(state)
@@ -481,15 +464,11 @@ class Leader:
         await self._change(lambda _: state)
 
     async def _squared_with_agents(self, state: State) -> State:
-        state = replace(state, editions=(await self._store.highest()).editions)
-        if not state.unchecked:
-            return state
+        state = replace(state, editions=(highest := await self._store.highest()).editions)
+        if not state.unchecked:  # then a failover waits for no replica
+            return replace(state, held=highest.is_held)
         await asyncio.sleep(HEARING_S)
-        state = (await self._reminder())(state)
-        if state.forgotten and (outliers := await self._outliers()):
-            awaited = tuple(name for n, name in enumerate(self._config.names) if n in outliers)
-            return replace(state, awaited=awaited, problem=_awaiting(awaited))
-        return state
+        return (await self._reminder())(state)
 
     async def _change(self, change: Callable[[State], State]) -> None:
         async def write(state: State) -> State | None:
@@ -530,14 +509,6 @@ class Leader:
                 log.warning("%s; trying again", error)
             await asyncio.sleep(RETRY_S)
         return await attempt()
-
-
-def _awaiting(names: tuple[str, ...]) -> str:
-    return (
-        f"agents know of work that the replicas' disks lack, and {', '.join(names)} did not answer "
-        "or catch up. Start all replicas, or give that work up with "
-        "`hopfleet round reload --from NAME`"
-    )
 
 
 def _finished(number: int, state: State) -> State:

@@ -17,7 +17,6 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from hopfleet.coordinator import calls
-from hopfleet.coordinator.budgets import budgets_of, lost_cuts
 from hopfleet.coordinator.catalogue import Catalogue
 from hopfleet.coordinator.config import Config, fitting_shards
 from hopfleet.coordinator.copies import Edit, Survey, Unchosen, fingerprint, look
@@ -30,7 +29,7 @@ from hopfleet.coordinator.stored_set import with_newcomers
 from hopfleet.core.blocklist import Blocklist
 from hopfleet.core.errors import InputError
 from hopfleet.core.history import Kept
-from hopfleet.core.job import Copy, Edition, Job, Parts, Schedule, Standing
+from hopfleet.core.job import Copy, Edition, Job, Schedule, Standing
 from hopfleet.core.restraints import lifted
 from hopfleet.core.status import Forecast
 from hopfleet.inputs import RULES
@@ -58,7 +57,6 @@ class Loaded(NamedTuple):
     notes: tuple[str, ...] = ()  # for the operator
     staged: tuple[tuple[int, str], ...] = ()  # each job's round and name, to adopt in this order
     unread: tuple[str, ...] = ()  # the replicas that did not answer
-    budgets: Parts | None = None
 
 
 class Wanted(NamedTuple):
@@ -79,9 +77,7 @@ async def prepare(
         job = dataclasses.replace(job, settings=settings)
     name = await config.store(replica).stage_job(number, job := _starting(job))
     round = Round(number, Phase.PROBING, job.settings.started, job.settings.shards)
-    return Loaded(
-        round, job.schedule, source, (), ((number, name),), loader.unread, budgets_of(job)
-    )
+    return Loaded(round, job.schedule, source, (), ((number, name),), loader.unread)
 
 
 def _starting(job: Job) -> Job:
@@ -99,26 +95,37 @@ async def revise(
     return await loader.stage(saved, await loader.wanted(saved, asked=True, source=source), epoch)
 
 
+async def confirm(
+    config: Config, replica: str, epoch: int, state: State, source: str | None = None
+) -> Loaded:
+    """After a restore, the files take the place of the stored inputs, whatever their history.
+
+    Unless a `source` is named, all replicas' must be alike, and lift nothing.
+    """
+    loader = _Loader(config, replica, state)
+    saved = await loader.saved()
+    if saved is None and state.phase is not Phase.PUBLISHED:
+        raise InputError(f"the job of round {state.latest_round} is lost; cancel that round first")
+    chosen = source or (await loader.survey(saved.standing if saved else None, None)).agreed()
+    wanted = await loader.wanted(saved, asked=True, source=chosen)
+    if not source and saved and (lifts := lifted(saved, wanted.job)):
+        raise InputError(
+            f"the files would {'; '.join(lifts)}: mend them, or if that is meant, run "
+            f"`hopfleet confirm --from {chosen}`"
+        )
+    return await loader.stage(saved, wanted, epoch)
+
+
 async def resume(config: Config, replica: str, epoch: int, state: State) -> Loaded:
-    """The stored job may come from a backup, so take up the edits that a round's start would."""
+    """Most replicas have restarted, perhaps on snapshots, so take up any stricter edit."""
     loader = _Loader(config, replica, state)
     saved = await loader.saved() if state.unchecked else None
-    if saved is None and state.lost_budgets:
-        _check_ended(state)
-        return await loader.stage(None, await loader.wanted(None, asked=False), epoch)
     if saved is None:
         return Loaded(state.round, state.schedule, None)
     survey = await loader.survey(saved.standing, only_needs=None)
     if await loader.may_be_outdated(saved, survey):
         return await loader.stage(saved, await loader.wanted(saved, asked=False), epoch)
-    staged = []
-    if saved.standing and not saved.standing.seen:  # or each restart would pass for a restore
-        job = dataclasses.replace(saved, standing=survey.with_tenancies())
-        number = state.latest_round
-        staged.append((number, await config.store(replica).stage_job(number, job)))
-    return Loaded(
-        state.round, saved.schedule, None, (), tuple(staged), loader.unread, budgets_of(saved)
-    )
+    return Loaded(state.round, saved.schedule, None, unread=loader.unread)
 
 
 def _check_ended(state: State) -> None:
@@ -229,8 +236,9 @@ class _Loader:
     async def saved(self) -> Job | None:
         """The inputs in force. A backup may end before a round whose number is still known."""
         is_lost = self._state.round and self._state.round.lost
+        earlier = await self._store.rounds_with_jobs() if is_lost else []
         with suppress(NotKept):  # then the files are read, as for a first round
-            for number in range(self._round, -1, -1) if is_lost else [self._round]:
+            for number in self._round, *(n for n in reversed(earlier) if n < self._round):
                 if job := await self._store.load_job(number):
                     self._is_carried = number < self._round
                     return job
@@ -239,12 +247,7 @@ class _Loader:
     async def may_be_outdated(self, saved: Job, survey: Survey) -> bool:
         """Disks that were put back as a whole look as after a restart. Then an edit that is
         stricter than the job may be one that was confirmed. Any other can wait for its reload."""
-        # An earlier release did not note whose disks they were. Then it is enough to hear all.
-        is_upgraded = saved.standing and not saved.standing.seen and not survey.absent
-        is_restored = survey.is_restored and not is_upgraded
-        if is_restored or self._is_carried or (self._state.forgotten and survey.absent):
-            return True
-        if lost_cuts(self._state.lost_budgets, saved):
+        if self._is_carried:
             return True
         _check_some_files(survey)
         for name in survey.with_other_restraints + survey.misread[:1]:
@@ -265,25 +268,17 @@ class _Loader:
             job = dataclasses.replace(revised(saved, job), standing=standing)
         jobs[self._round] = await store.stage_job(self._round, job)
         loaded = Loaded(self._state.round, job.schedule, wanted.source, wanted.notes)
-        return loaded._replace(staged=(*jobs.items(),), unread=self.unread, budgets=budgets_of(job))
+        return loaded._replace(staged=(*jobs.items(),), unread=self.unread)
 
     async def wanted(self, saved: Job | None, *, asked: bool, source: str | None = None) -> Wanted:
         """The inputs that should be in force. Only a reload, which `asked` for them, lifts any."""
         try:
-            wanted = await self._from_files(saved, asked, source)
+            return await self._from_files(saved, asked, source)
         except Unchosen as advice:
             lifts = []
             with suppress(InputError, Unavailable):  # then the reload would fail too
                 lifts = lifted(saved, await self._read(advice.source)) if saved else []
             raise InputError(". ".join([str(advice), *_lifting(lifts)]).rstrip(".")) from None
-        if not (cuts := ", ".join(lost_cuts(self._state.lost_budgets, wanted.job))):
-            return wanted
-        if not source:
-            raise InputError(
-                f"agents remember {cuts}, which the restored inputs have lost: put that back and "
-                "reload, or drop it with `hopfleet round reload --from NAME`"
-            )
-        return wanted._replace(notes=(*wanted.notes, f"Agents will forget {cuts}."))
 
     async def _from_files(self, saved: Job | None, asked: bool, source: str | None) -> Wanted:
         if source:
@@ -300,10 +295,7 @@ class _Loader:
         survey = await self.survey(standing, source, is_urgent=asked and not self._state.unchecked)
         if source and source not in survey.complete:
             raise InputError(f"{source} did not answer, or has no input files")
-        is_restored = survey.is_restored or self._state.forgotten
         if not source and self._state.unchecked:
-            if is_restored and survey.absent:
-                raise survey.unanswered("after a restore every replica's files must be read")
             _check_some_files(survey)
         kept = self._state.kept if source else ()
         edit = Edit([source]) if source else survey.edit(asked=asked)
@@ -348,10 +340,7 @@ class _Loader:
 
         def so_far() -> Survey:
             absent = [name for name in names if name not in copies]
-            survey = Survey(standing, dict(sorted(copies.items())), absent)
-            if self._state.unchecked and standing and standing.seen:
-                survey.has_gone_back = survey.is_restored or bool(self._state.forgotten)
-            return survey
+            return Survey(standing, dict(sorted(copies.items())), absent)
 
         async def ask(name: str) -> None:
             excused = (InputError,) if only_needs not in (None, name) else ()

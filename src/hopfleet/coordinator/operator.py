@@ -140,7 +140,10 @@ async def _find_leader(clients: Sequence[Route], route_to: Callable[[str], Route
     try:
         return await next(asyncio.as_completed(asking, timeout=PATIENCE_S))
     except TimeoutError:
-        raise HopfleetError(f"the fleet has no leader: {'; '.join(answers.values())}") from None
+        said = "; ".join(answers.values())
+        if 0 < sum(each.endswith(" is up") for each in answers.values()) < len(answers):
+            said += ". If a replica is gone for good, see `hopfleet lost --help`"
+        raise HopfleetError(f"the fleet has no leader: {said}") from None
     finally:
         for task in asking:
             task.cancel()

@@ -7,20 +7,19 @@ leader may have died between two writes. So no leader believes it unchecked.
 import asyncio
 import logging
 import secrets
-from collections.abc import Collection, Iterable
+from collections.abc import Collection
 from contextlib import suppress
 
 from msgspec.structs import replace
 
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.state import Phase, Round, State
-from hopfleet.core.history import Budgets, History, Memory, last_editions
+from hopfleet.core.history import History, Memory, count_of, last_editions
 from hopfleet.maps.manifest import Manifest, read_manifest
 from hopfleet.store import Descent, Highest, Lost, NotKept, Store
 
 SCHEDULE_S = 5.0  # to read it again; a job may have to wait for the replica with its last copy
 EPOCHS_LOST = 1_000  # a round takes one for each start of a shard
-MAPS_LOST = 10_000  # at most, for each round: no agent can use up all numbers
 
 log = logging.getLogger(__name__)
 
@@ -80,33 +79,19 @@ async def squared(state: State, store: Store, config: Config) -> State:
     return state if state.duty == before else replace(state, revision=secrets.randbits(63))
 
 
-def reminded(state: State, memories: Collection[Memory], signed: Iterable[Budgets] = ()) -> State:
-    """Take note of the maps, editions and events that agents know, and that the record lacks."""
-    state = replace(state, event=max([state.event, *(each.event for each in memories)]))
-    if (history := state.history) is None:
-        return state
-    known = max((each.version for each in memories), default=0)
-    if known > history.version:
-        state = replace(state, used=min(known, state.latest_round + MAPS_LOST))
-    lost = [each for each in signed if not history.has(each.edition)]
-    editions = {*state.forgotten, *(each.edition for each in memories)}
-    if recalled := _to_compare(state.recalled, lost, history):
-        state = replace(state, recalled=recalled)
-        editions -= {each.edition for each in lost if {*each.fleet} != {*recalled.fleet}}
-        editions.add(recalled.edition)
-    forgotten = last_editions(each for each in editions if not history.has(each))
-    # A block may have been among them, and now be only in the files of a replica that is away.
-    unchecked = state.unchecked or bool((forgotten and state.unread) or state.lost_budgets)
-    return replace(state, forgotten=forgotten, unchecked=unchecked)
+async def heeded(store: Store, memories: Collection[Memory]) -> tuple[Highest, tuple[int, ...]]:
+    """Also return the editions that only agents know. Only they can tell of snapshots of all disks.
 
-
-def _to_compare(last: Budgets | None, lost: list[Budgets], history: History) -> Budgets | None:
-    """The latest of one generation, whose earlier ones it has replaced. Another generation may
-    never have known its cuts, and so has its own turn afterwards."""
-    by_time = sorted(filter(None, (last, *lost)), key=lambda each: each.time)
-    latest = {frozenset(each.fleet): each for each in by_time}.values()
-    waiting = [each for each in latest if not history.has(each.edition)]
-    return last if last in waiting else max(waiting, key=lambda each: each.time, default=last)
+    So one such edition holds the fleet, unless it is from before the last confirmation.
+    """
+    highest = await store.highest()  # later than the memories, or any new edition would seem lost
+    history = History(highest.editions)
+    lost = last_editions(each.edition for each in memories if not history.has(each.edition))
+    if lost and count_of(lost[-1]) > highest.used and not highest.is_held:
+        log.error("agents know of inputs that the replicas' disks lack")
+        await store.note_gone_back()
+        highest = await store.highest()
+    return highest, lost
 
 
 def _is_ahead(state: State, highest: Highest) -> bool:

@@ -12,10 +12,11 @@ from typing import NoReturn, TypeVar
 
 import msgspec
 
+from hopfleet.control.losses import Losses
 from hopfleet.control.tenure import TERM_S, Tenure, TenureLost, Vacancy, claim, wait_for_vacancy
-from hopfleet.coordinator import calls, loading
+from hopfleet.coordinator import calls, founding, loading
 from hopfleet.coordinator.admission import bar_revoked, change_access
-from hopfleet.coordinator.blocklists import FORGOTTEN, Blocklists, read_blocks
+from hopfleet.coordinator.blocklists import Blocklists, read_blocks
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.copies import look
 from hopfleet.coordinator.crew import Crew
@@ -27,14 +28,13 @@ from hopfleet.coordinator.growth import Growth
 from hopfleet.coordinator.leader import Leader
 from hopfleet.coordinator.processes import ForkServer, Process
 from hopfleet.coordinator.proxy import mount_proxy
-from hopfleet.coordinator.revocations import Revocations
 from hopfleet.coordinator.roles import start_role
 from hopfleet.coordinator.roster import Roster
-from hopfleet.coordinator.seals import Seals
 from hopfleet.coordinator.state import LEADER, STATE_KEY, Duty, Seat, decode_state, succession
 from hopfleet.coordinator.status import gather_identities, gather_status
 from hopfleet.coordinator.stored_set import store_list
 from hopfleet.coordinator.view import View
+from hopfleet.core.access import Entry
 from hopfleet.core.directory import Directory
 from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.job import Copy
@@ -85,8 +85,14 @@ class _Replica:
         self._me = config.replica(name)
         self._view = View(config, name)
         index = config.replicas.index(self._me)
+        self._losses = Losses()
         self._store = StoreServer(
-            self._view.network, config.addresses, index, config.store_dir(name)
+            self._view.network,
+            config.addresses,
+            index,
+            config.store_dir(name),
+            self._lost,
+            partial(founding.may_found, config, name),
         )
         self._own_member = config.control_store(name, alone=True)
         self._has_member = False
@@ -100,11 +106,7 @@ class _Replica:
         self._looker = ThreadPoolExecutor(1)  # a disk that hangs takes up the shared threads
         self._roster = Roster(config, name, self._view.network, Basis.ADMITTED)
         self._growth = Growth(config, self._roster)
-        seals = partial(Seals, config.credentials)
-        self._revocations = Revocations(self._view.store, seals("revocations"))
-        read = partial(self._aside, "blocklist", read_blocks)
-        forgotten = config.data / name / FORGOTTEN
-        self._blocklists = Blocklists(self._view, read, seals("blocklists"), forgotten)
+        self._blocklists = Blocklists(self._view, partial(self._aside, "blocklist", read_blocks))
         self._dismissal: str | None = None
 
     async def run(self, tell: Callable[[Note], None]) -> None:
@@ -112,11 +114,11 @@ class _Replica:
         server = Server(view.network)
         store.mount(server)
         self._roster.mount(server)
+        self._losses.mount(server)
         self._growth.mount(server)
         relay = Relay(self._name, view.network, self._directory)
         relay.mount(server)
         self._crew.mount(server)
-        self._revocations.mount(server)
         mount_proxy(server, view.control, lambda: view.mirror.fresh)
         server.handle(MEMORIES, lambda *_: relay.memories() | self._crew.memories())
         self._blocklists.mount(server)
@@ -132,7 +134,8 @@ class _Replica:
         server.handle(calls.FORECAST, self._forecast)
         server.handle(calls.LEADS, lambda *_: bool(self._leader and self._leader.leads))
         server.handle(calls.COMMAND, lambda command, _: self._command(command))
-        server.handle(calls.ACCESS, lambda entry, _: change_access(view.store, entry))
+        server.handle(calls.ACCESS, self._change_access)
+        server.handle(calls.CONFIRM, lambda order, _: self._as_leader(lambda it: it.confirm(order)))
         server.handle(calls.TAKE_INPUTS, lambda *_: self._as_leader(Leader.take_inputs))
         await server.listen(self._me.address)
         with closing(store):
@@ -143,8 +146,8 @@ class _Replica:
                         view.follow(),
                         relay.run(),
                         bar_revoked(server, self._config.store(self._name)),  # behind no transfer
-                        self._revocations.run(lambda: view.fresh),
                         self._keep_roster(),
+                        self._use_up_founding(),
                         self._fitness.run(),
                         self._watch_own_member(),
                         self._children.watch(),
@@ -158,6 +161,16 @@ class _Replica:
                     await self._prepare_for_backup()
                 raise
 
+    def _lost(self) -> list[int]:
+        replicas = self._growth.accepted or self._config.replicas
+        return [place for place, each in enumerate(replicas) if each.name in self._losses.names]
+
+    async def _change_access(self, wanted: Entry | None, _peer: Peer) -> list[Entry]:
+        entries = await change_access(self._view.store, wanted)
+        if wanted and self._leader:
+            await self._as_leader(Leader.tell_agents)
+        return entries
+
     async def _prepare_for_backup(self) -> None:
         with suppress(TimeoutError):
             if await asyncio.wait_for(self._store.fill_gaps(), STOP_S):
@@ -168,9 +181,15 @@ class _Replica:
         if self._config.source:  # `hopfleet map` has one list for all, and checks it itself
             storing = asyncio.to_thread(store_list, self._config, self._name)
             accepting = self._growth.accept(self._store.count_with)
-            noting = self._view.store.note_start(self._name, self._me.address, self._config.leaked)
+            addresses = {each.name: each.address for each in self._config.replicas}
+            noting = self._view.store.note_start(addresses, self._config.leaked)
             greeting = self._roster.run()
             await together([accepting, self._grow(), storing, noting, greeting, self._stay()])
+
+    async def _use_up_founding(self) -> None:
+        while not self._store.serving:
+            await asyncio.sleep(GLANCE_S)
+        await asyncio.to_thread(founding.use_up, self._config, self._name)
 
     async def _stay(self) -> None:
         self._dismissal = await self._roster.until_dismissed(lambda: self._store.generation)
@@ -190,8 +209,6 @@ class _Replica:
             found,
             relays=crew.relays(),
             hosts=crew.hosts(),
-            revocations=self._revocations.checksum,
-            forgotten=tuple(self._blocklists.forgotten),
             event=self._view.state.event,
             replicas=tuple(each.address for each in self._growth.accepted or self._config.replicas),
         )
@@ -317,7 +334,7 @@ class _Replica:
             raise HopfleetError(self._fitness.flaw)
 
         async def keep_events() -> None:
-            await leader.until_logs_are_whole()
+            await leader.until_in_office()
             await events.run()
 
         log.info("leading in epoch %d", tenure.epoch)
@@ -327,7 +344,6 @@ class _Replica:
             self._config,
             chain,
             lambda: leader.leads,
-            lambda: leader.lost_edition,
             lambda: leader.remembered_event,
         )
         try:

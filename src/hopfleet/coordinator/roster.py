@@ -2,7 +2,8 @@
 
 Majorities of two different lists need not meet. So the list is stored, and a replica starts nothing
 until its file is known to agree: with the copy on its disk, else with a replica that has one, else
-with the others of a new fleet. One that has been removed or replaced meanwhile stops.
+with the others of a new fleet, which all have the right to found it. One that has been removed or
+replaced meanwhile stops.
 """
 
 import asyncio
@@ -16,7 +17,7 @@ from typing import NoReturn
 
 from msgspec.structs import replace
 
-from hopfleet.coordinator import stored_set
+from hopfleet.coordinator import founding, stored_set
 from hopfleet.coordinator.config import Config, Replica
 from hopfleet.coordinator.greetings import (
     ANSWER_S,
@@ -158,16 +159,12 @@ class _Applicant(Roster):
         # Not yet its store, or two newcomers could pass for a majority that was restored.
         copy = config.store_dir(name).with_suffix(".copy")
         while not (self._is_agreed() and (config.names[1:] or self._clock() > began + HEARING_S)):
+            self.own = replace(self.own, may_found=founding.may_found(config, name))
             if not self.own.has_copy and self._inviting():
                 await self._copy_store(copy)
             if self._clock() > complain_at:
                 complain_at += COMPLAIN_S
-                awaited = set(config.names) - {each.name for each in self._alike()}
-                log.warning(
-                    "%s has no stored list of replicas, and waits for %s to start with the same",
-                    name,
-                    ", ".join(sorted(awaited)),
-                )
+                self._complain()
             await asyncio.sleep(EAGER_S)
         _claim_home(config, self.own, self._all())
         with suppress(OSError):
@@ -178,6 +175,22 @@ class _Applicant(Roster):
             shutil.rmtree(copy, ignore_errors=True)
         is_host = any(name in each.replicas for each in self._inviting())
         return _informed(_before_growth(config) if is_host else config, self.own, *self._all())
+
+    def _complain(self) -> None:
+        name = self.own.name
+        if awaited := ", ".join(sorted({*self.own.replicas} - {o.name for o in self._alike()})):
+            log.warning(
+                "%s has no stored list of replicas, and waits for %s to start with the same",
+                name,
+                awaited,
+            )
+        if self.own.basis is Basis.NOTHING and not self.own.may_found:
+            log.warning(
+                "%s has an empty disk, and waits for a fleet to join. If there has never been one, "
+                "run `hopfleet init --name %s`. If all its disks are lost, `hopfleet restore`",
+                name,
+                name,
+            )
 
     async def _copy_store(self, copy: Path) -> None:
         config = self._config
@@ -221,7 +234,10 @@ class _Applicant(Roster):
         for other in () if own.generation.is_restored else self._all():
             if other.basis is Basis.ADMITTED:
                 raise stored_set.refusal(self._config, other.replicas, f"replica {other.name}")
-        return len(bases) == len(own.replicas) or 2 * bases.count(Basis.DATA) > len(own.replicas)
+        if 2 * bases.count(Basis.DATA) > len(own.replicas):
+            return True
+        is_meant = Basis.DATA in bases or all(each.may_found for each in self._alike())
+        return len(bases) == len(own.replicas) and is_meant
 
 
 async def admit(config: Config, name: str, network: Network) -> Config:
@@ -240,6 +256,12 @@ async def admit(config: Config, name: str, network: Network) -> Config:
     store = config.store_dir(name)
     with suppress(OSError):
         if [*store.parent.iterdir()] == [store]:  # a copy, and not a disk that has lost its list
+            marks = read_marks(store)
+            if marks.is_named and (others := stored_set.left_out(config, marks)):
+                raise InputError(
+                    f"{store} is a copy from a fleet with a replica at {others[0][1]}, which may "
+                    "still run. Move the copy away, and give it to `hopfleet restore`"
+                )
             mark_restored(store)
     basis = Basis.DATA if store.exists() else Basis.NOTHING
     applicant = _Applicant(config, name, network, basis)

@@ -19,8 +19,8 @@ from msgspec.structs import replace
 
 from hopfleet.control.store import ControlStore
 from hopfleet.control.tenure import ERA_KEY, holders
-from hopfleet.core.history import Budgets, History, Kept
-from hopfleet.core.job import Parts, Schedule
+from hopfleet.core.history import History, Kept
+from hopfleet.core.job import Schedule
 from hopfleet.maps.manifest import Manifest, latest_of
 from hopfleet.net import Unavailable
 from hopfleet.store import Descent, Pause
@@ -38,6 +38,11 @@ KEEPERS, PAIRED_FROM = ("keeper-0", "keeper-1"), 5  # shards
 STANDBY = 1 << 30
 MOST_SKEW_S = 10.0  # between two replicas' wall clocks
 NAMED_VANTAGES = 3  # of those that a map lacks; all of them would not fit the control store
+
+HELD = (
+    "the fleet has been restored, and sends no probe and accepts no named token until you have "
+    "checked its blocklist, budgets and `hopfleet access list`, and run `hopfleet confirm`"
+)
 
 _CHECK = b'{"check":"'
 
@@ -100,15 +105,13 @@ class State(msgspec.Struct, frozen=True):
     paused: bool = False
     pause: Pause = Pause()  # the last order that `paused` has followed
     stuck: str | None = None  # why the round is getting nowhere
-    unchecked: bool = False  # the job may be a backup's: no probe until the files have been read
-    awaited: tuple[str, ...] = ()  # replicas that may be alone in having what agents know of
+    unchecked: bool = False  # most replicas have restarted: no probe until the files have been read
+    held: bool = False  # the fleet was restored, and the operator has yet to confirm it
     unread: tuple[str, ...] = ()  # replicas that were away when the files were read
     editions: tuple[int, ...] | None = None  # of the inputs, if the fleet keeps them
     forgotten: tuple[int, ...] = ()  # those that only agents know: the disks have gone back
-    budgets: bytes = b""  # those in force, signed for agents to keep
-    recalled: Budgets | None = None  # the latest that agents have handed back
     kept: tuple[Kept, ...] = ()  # blocks that only agents know
-    used: int = 0  # the number of the last round that agents know, which may be gone
+    used: int = 0  # a restore may have taken away any round up to this
     event: int = 0  # the highest id that has been saved, as far as leaders and agents know
     descent: Descent = Descent()  # of its leader's generation, if a restore began that
     problem: str | None = None  # why the last round that was due did not start
@@ -130,16 +133,7 @@ class State(msgspec.Struct, frozen=True):
 
     @property
     def history(self) -> History | None:
-        if self.editions is None:
-            return None
-        version = max(self.version, self.empty, self.next_round - 1)
-        return History(self.editions, version, self.revision, self.budgets)
-
-    @property
-    def lost_budgets(self) -> Parts:
-        """The recalled ones, until they have been compared with the inputs."""
-        recalled, history = self.recalled, self.history
-        return recalled.parts if recalled and history and not history.has(recalled.edition) else {}
+        return None if self.editions is None else History(self.editions, self.revision)
 
     @property
     def last_published(self) -> int:
@@ -176,7 +170,7 @@ class State(msgspec.Struct, frozen=True):
 
     @property
     def duty(self) -> Duty | None:
-        if self.awaited:  # a shard's new owner would cut its log short
+        if self.held:
             return None
         if self.round is None:
             return Duty(STANDBY, 1) if self.stands_by else None

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from hopfleet.coordinator import calls, pace
 from hopfleet.coordinator.config import Replica
 from hopfleet.coordinator.crew import relays_among
-from hopfleet.coordinator.state import KEEPER, LEADER, STANDBY, Phase, Round, State, Tally
+from hopfleet.coordinator.state import HELD, KEEPER, LEADER, STANDBY, Phase, Round, State, Tally
 from hopfleet.coordinator.tallies import Tallies
 from hopfleet.coordinator.view import ASK_TIMEOUT_S, REFRESH_S, View
 from hopfleet.core.reports import RouterLoad, ShardStatus
@@ -172,6 +172,9 @@ def _problem(
     cuts = [f"{name} cannot reach {other}" for name, health in named for other in health.cut_from]
     if len({health.control for health in healths} - {None}) > 1:
         troubles.append("the replicas differ in `control`, and only a majority's counts")
+    if state.held:
+        kept = "".join(f". Agents remember a block of {each}" for each in state.kept)
+        return HELD + kept
     if state.kept:
         troubles.append(
             f"agents keep a block of {', '.join(map(str, state.kept))} that the inputs have lost: "

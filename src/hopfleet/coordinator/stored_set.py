@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from hopfleet.coordinator.config import API_SUFFIX, STORE, Config, Replica
 from hopfleet.core import durable
 from hopfleet.core.errors import InputError
+from hopfleet.store.marks import Marks
 from hopfleet.store.quorum import NEWCOMERS
 
 _LIST, _NEWCOMERS, _HOMES, _RETIRED = "replicas", "newcomers", "homes", "retired"
@@ -91,9 +92,14 @@ def retire(config: Config, name: str, reason: str) -> str:
     """For good, or two such replicas would start together while the restored one is down."""
     path = config.data / name / _RETIRED
     reason += f". To go back on the restore, stop the restored replicas and delete {path}"
-    with suppress(OSError):
-        _write(path, reason)
+    _write(path, reason)
     return reason
+
+
+def left_out(config: Config, marks: Marks) -> list[tuple[str, str]]:
+    """The name and address of each replica of those marks at which the file lists none."""
+    pairs = (each.rpartition(" ") for each in sorted(marks.members or marks.addresses))
+    return [(name, address) for name, _, address in pairs if address not in config.addresses]
 
 
 def _write(path: Path, value: object) -> None:

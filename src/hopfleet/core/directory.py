@@ -13,8 +13,6 @@ class Directory(msgspec.Struct, frozen=True):
     history: History | None = None  # None if it is not known, or the fleet keeps none
     relays: tuple[str, ...] = ()  # workers that agents may use beside the replicas
     hosts: dict[int, str] = {}  # by shard: its worker's relay, for agents with no shorter way
-    revocations: int | None = None  # the checksum of those that agents should keep
-    forgotten: tuple[int, ...] = ()  # editions of the blocklist that agents have handed back
     event: int = 0  # the id of the last that was saved, for agents to remember
     replicas: tuple[str, ...] = ()  # their addresses, for agents from before a growth
 

@@ -47,7 +47,6 @@ class EventLog(msgspec.Struct):
     delivered: int | None = None  # the last id that the webhook has taken, while there is one
     dropped: int = 0  # events that left its queue untaken
     generation: frozenset[int] = frozenset()  # of the fleet, as of the last restore that it knows
-    lost_edition: int = 0  # the same for disk snapshots
     # By subject: those of the further origins that an open, shared event stands for.
     joined: dict[str, list[Witness]] = {}
     released: dict[int, list[Witness]] = {}  # the same by the event's id, once it has ended

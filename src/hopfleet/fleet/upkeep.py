@@ -1,28 +1,30 @@
-"""`hopfleet backup`, `restore` and `grow`."""
+"""`hopfleet backup`, `restore`, `retire`, `lost` and `grow`."""
 
 import asyncio
 import os
 import shutil
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Iterable
 from contextlib import ExitStack, closing, suppress
 from functools import reduce
 from operator import or_
 from pathlib import Path
 
-from hopfleet.coordinator import calls
+from hopfleet.control.losses import LOST
+from hopfleet.coordinator import calls, stored_set
 from hopfleet.coordinator.config import API_SUFFIX, STORE, Config
+from hopfleet.coordinator.greetings import ANSWER_S, INTRODUCE
 from hopfleet.coordinator.growth import INVITE
 from hopfleet.coordinator.operator import Operator
 from hopfleet.coordinator.roster import GREET_S
-from hopfleet.coordinator.stored_set import owners, read_list
+from hopfleet.coordinator.stored_set import left_out, owners, read_list
 from hopfleet.core import durable
 from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.staging import new_directory
 from hopfleet.fleet.services import CONTROL_SUFFIX
 from hopfleet.fleet.supervisor import exclusive
-from hopfleet.net import Client, Network, Refused, TlsNetwork, Unavailable, operator_file
+from hopfleet.net import Client, Network, Refused, RpcError, TlsNetwork, Unavailable, operator_file
 from hopfleet.store.backups import (
     CONTENTS,
     Contents,
@@ -32,6 +34,8 @@ from hopfleet.store.backups import (
     write_contents,
 )
 from hopfleet.store.disk import SEGMENTS, Disk, mark_restored, read_marks
+
+LOST_S = 90.0  # for the replicas that are left to come up
 
 _INSIDE = Path("replica", STORE)  # as in `data`, so that --state reads a backup's maps
 
@@ -56,10 +60,13 @@ def _store_in(backup: Path) -> tuple[Path, Callable[[Path], Contents]]:
     return backup / _INSIDE, checked
 
 
-def restore(backup: Path, config: Config, name: str) -> tuple[Contents, Path | None]:
+def restore(
+    backup: Path, config: Config, name: str, gone: Collection[str] = ()
+) -> tuple[Contents, Path | None]:
     """Also return where the earlier data is now, if there was any.
 
     That includes whatever `data` holds of replicas that the restore removes or renames.
+    Any other that it leaves out must be `gone`, on the operator's word.
     """
     config.replica(name)
     source, check = _store_in(backup)
@@ -74,6 +81,10 @@ def restore(backup: Path, config: Config, name: str) -> tuple[Contents, Path | N
     with ExitStack() as stack:
         for owner in outdated:
             stack.enter_context(exclusive(config.data / f"{owner}.lock"))
+        stores = source, *map(config.store_dir, outdated)
+        others = {pair for each in stores for pair in left_out(config, read_marks(each))}
+        here = {*outdated, *(path.name for path in config.data.glob("*.replaced-*/*"))}
+        _check_gone(config, others, {*gone, *here.difference(names)})
         at = stack.enter_context(tempfile.TemporaryDirectory(dir=config.data))
         contents = check(store := shutil.copytree(source, Path(at) / _INSIDE))
         (store / CONTENTS).unlink(missing_ok=True)
@@ -92,6 +103,81 @@ def restore(backup: Path, config: Config, name: str) -> tuple[Contents, Path | N
         store.parent.rename(home)
     durable.sync(config.data)
     return contents, aside
+
+
+def _check_gone(config: Config, others: Collection[tuple[str, str]], gone: Collection[str]) -> None:
+    """Most of them could run on as a second fleet, and spend every budget once more."""
+
+    async def runs(name: str, address: str) -> bool:
+        with closing(Client(config.network(), address)) as client, suppress(RpcError):
+            return (await client.call(INTRODUCE, None, ANSWER_S)).name == name
+        return False
+
+    async def running() -> list[tuple[str, str]]:
+        answers = await asyncio.gather(*(runs(*each) for each in others))
+        return [each for each, is_running in zip(others, answers, strict=True) if is_running]
+
+    def listed(pairs: Iterable[tuple[str, str]]) -> str:
+        return ", ".join(f"{name} at {address}" for name, address in sorted(pairs))
+
+    if alive := asyncio.run(running()):
+        raise InputError(
+            f"the old fleet still runs, with {listed(alive)}. Stop each, "
+            "and run `hopfleet retire --name NAME` on its machine"
+        )
+    if unknown := [each for each in others if each[0] not in gone]:
+        raise InputError(
+            f"{config.source} leaves out {listed(unknown)}, which could run on as a second fleet. "
+            "Run `hopfleet retire --name NAME` on the machine of each, and give --retired NAME "
+            "here. Give --lost NAME for one whose machine will never start again"
+        )
+
+
+def retire(config: Config, name: str) -> None:
+    if name not in owners(config):
+        raise InputError(f"{config.data} has no data of a replica {name}: is this its machine?")
+    with exclusive(config.data / f"{name}.lock"):
+        stored_set.retire(config, name, f"replica {name} has been retired for a restore")
+
+
+def go_without(config: Config, names: frozenset[str]) -> None:
+    """Tell the others until they are up, since the word lasts only for seconds."""
+    lost = [config.replica(name) for name in sorted(names)]
+    if 2 * len(lost) >= len(config.replicas):
+        raise InputError("no majority would be left: restore a backup")
+    if config.control == "embedded" and config.replicas[0] in lost:
+        raise InputError(f"{config.names[0]} runs the control store: start it on an empty disk")
+    network = TlsNetwork(operator_file(config.credentials))
+    left = [each for each in config.replicas if each not in lost]
+
+    async def tell(address: str) -> bool:
+        with closing(Client(network, address)) as client, suppress(RpcError):
+            await client.call(LOST, names, ANSWER_S)
+            return True
+        return False
+
+    async def not_up() -> set[str]:
+        for each in lost:
+            with closing(Client(network, each.address)) as client, suppress(RpcError):
+                await client.call(calls.LEADS, None, GREET_S)
+                raise InputError(f"{each.name} is running")
+        guards = [each.member.guard for each in left if config.control == "etcd"]
+        told = await asyncio.gather(*map(tell, [each.address for each in left] + guards))
+        waiting = {each.name for each in left}
+        for each in [each for each, is_told in zip(left, told, strict=False) if is_told][:1]:
+            with closing(Client(network, each.address)) as client, suppress(RpcError):
+                status = await client.call(calls.FLEET_STATUS, None, ANSWER_S)
+                waiting -= {each.name for each in status.replicas if each.state == "up"}
+        return waiting
+
+    deadline = time.monotonic() + LOST_S
+    while waiting := asyncio.run(not_up()):
+        if time.monotonic() > deadline:
+            raise HopfleetError(
+                f"not up yet: {', '.join(sorted(waiting))}. All that are left must run, on their "
+                "own disks. If they do, see their logs, and try again"
+            )
+        time.sleep(GREET_S)
 
 
 def valid_tokens(config: Config, name: str) -> list[str]:

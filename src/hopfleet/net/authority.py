@@ -24,6 +24,7 @@ from hopfleet.net.identity import (
     coordinator_file,
     etcd_file,
     etcd_trust_file,
+    founding_file,
     operator_file,
     trust_file,
     worker_file,
@@ -66,6 +67,8 @@ def make_credentials(
     missing = {path: peer for path, peer in holders.items() if not path.exists()}
     if [*missing] == [worker_file(directory)] and not fleet_path.exists():
         missing = {}  # a copy of older credentials, which works as before without
+    if not (fleet_path.exists() or coordinator_file(directory).exists()):
+        durable.replace(founding_file(directory), b"%d" % directory.stat().st_ino)
     if missing:
         fleet = _Authority(fleet_path, issued=coordinator_file(directory))
         for path, peer in missing.items():

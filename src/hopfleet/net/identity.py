@@ -76,3 +76,8 @@ def etcd_file(directory: Path) -> Path:
 def etcd_trust_file(directory: Path) -> Path:
     """That authority's certificate alone: etcd refuses a trust file that also holds a key."""
     return directory / "etcd-trust.pem"
+
+
+def founding_file(directory: Path) -> Path:
+    """The right to found one fleet. It holds the inode number of the directory that it is for."""
+    return directory / "founding"

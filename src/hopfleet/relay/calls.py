@@ -17,7 +17,6 @@ SILENT_S = 1.5  # after which a line or a trunk is not relied on
 MOST_ROWS = 4_096  # probes or results, at which a message leaves at once
 ROW_BYTES = 64  # roughly
 MAX_TRUNK_BYTES = 16 << 20
-MAX_BLOCKLIST_BYTES = 40 << 20  # a million prefixes
 
 T = TypeVar("T")
 
@@ -63,21 +62,12 @@ class Enquiry(msgspec.Struct):
     edition: int | None = None  # of the blocklist that it has whole
     kept: Annotated[tuple[Kept, ...], msgspec.Meta(max_length=MAX_KEPT)] = ()
     offset: int = 0  # of the piece that it wants
-    is_signed: bool = True  # not if it has its list from an earlier release
 
 
 class Blocks(msgspec.Struct):
     edition: Edition
     prefixes: bytes  # in MessagePack, so that a replica encodes them once for all agents
     is_whole: bool = True  # or else another piece follows
-    signature: bytes = b""  # of the whole
-
-
-class Swap(msgspec.Struct):
-    """Of blocklists that the fleet has forgotten, between an agent and a replica."""
-
-    has: set[int]  # their editions
-    given: Blocks | None = None  # one that the other lacks
 
 
 LINE = Method("line", list[Parcel[Ask]], Delivery[Grant], callers={Role.AGENT})
@@ -97,10 +87,6 @@ BLOCKS: Method[Enquiry, Blocks | None] = Method(
     callers={Role.AGENT, Role.COORDINATOR},
 )
 KEPT = Method("kept", History, set[Kept])
-SWAP = Method("swap", Swap, Swap, callers={Role.AGENT}, max_bytes=MAX_BLOCKLIST_BYTES)
-# An agent hands in the revocations that it keeps, unread, and gets those that it should keep.
-REVOCATIONS = Method("revocations", bytes, bytes, callers={Role.AGENT})
-CHECKSUM_BYTES = 4  # with which they begin, since no two signatures are alike
 
 # A line and a trunk for a relay, which opens nothing that it carries.
 SEALED_LINE = Method(LINE.name, list[Parcel[Raw]], Delivery[Raw], callers=LINE.callers)

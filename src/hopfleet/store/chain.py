@@ -33,8 +33,10 @@ class Chain:
         return merged((await self._replicas.merge(Marks())).values()).first_events
 
     async def restored_as(self) -> frozenset[int]:
-        """The names of the fleet's generation, if a restore has begun that."""
+        """What tells the fleet's last restore from any other, if it has had one."""
         marks = merged((await self._replicas.merge(Marks())).values())
+        if marks.gone_back > marks.founded:
+            return frozenset({marks.gone_back})
         return marks.names if marks.descent.ancestors else frozenset()
 
     async def take_over(self) -> list[bytes]:

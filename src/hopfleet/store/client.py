@@ -5,7 +5,7 @@ import logging
 import random
 import shutil
 from asyncio import to_thread
-from collections.abc import AsyncIterator, Callable, Collection, Sequence
+from collections.abc import AsyncIterator, Callable, Collection, Mapping, Sequence
 from contextlib import AbstractAsyncContextManager, ExitStack, asynccontextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -29,8 +29,6 @@ from hopfleet.store.protocol import (
     MERGE,
     READ_FILE,
     REMNANTS,
-    Held,
-    Holdings,
     Offer,
     Place,
     Progress,
@@ -55,6 +53,8 @@ class Highest(NamedTuple):
     pause: Pause = Pause()
     editions: tuple[int, ...] = ()
     used: int = 0
+    restored_at: int = 0
+    is_held: bool = False
 
 
 class ShardLog:
@@ -122,6 +122,11 @@ class Store:
             return None
         return await self.staged_job(snapshot.records[-1].read().decode())
 
+    async def rounds_with_jobs(self) -> list[int]:
+        holdings = (await self._replicas.merge(Marks())).values()
+        logs = {segment.log for each in holdings for segment in each.segments}
+        return sorted(each.number for each in logs if each.kind == JOB)
+
     async def staged_job(self, name: str) -> Job:
         async with self._open(Bundle.parse(name)) as directory:
             return await to_thread(read_job, directory)
@@ -167,28 +172,22 @@ class Store:
         """The digests of revoked certificates and shared tokens, as last heard."""
         return self._marks.leaked
 
-    async def settled_access(self) -> dict[str, Entry]:
-        """The same, once a restored fleet has heard from its agents. Tokens are judged by these."""
-        await self.until_reminded()
-        return self._marks.access
+    async def note_gone_back(self) -> None:
+        """Hold the fleet, as after a restore."""
+        await self._merge(Marks())
+        await self._merge(Marks(gone_back=self._marks.next_restore()))
 
-    async def until_reminded(self) -> bool:
-        """Wait while a restored fleet gives its agents the time to return. Say if it is one."""
-        while True:
-            await self._merge(Marks())
-            if self._marks.reminded >= self._marks.founded:
-                return self._marks.founded > 0
-            await asyncio.sleep(RETRY_S)
-
-    async def settle_access(self) -> None:
-        if self._marks.reminded < self._marks.founded:
-            await self._merge(Marks(reminded=self._marks.founded))
+    async def confirm(self, restored_at: int, used: int) -> None:
+        """End the hold of that restore. Rounds will have higher numbers than `used`."""
+        await self._merge(Marks(confirmed=restored_at, used=used))
 
     async def add_editions(self, editions: Collection[int]) -> None:
         await self._merge(Marks(editions=last_editions(editions)))
 
-    async def note_start(self, replica: str, address: str, leaked: frozenset[str]) -> None:
-        await self._merge(Marks(addresses=frozenset({f"{replica} {address}"}), leaked=leaked))
+    async def note_start(self, addresses: Mapping[str, str], leaked: frozenset[str]) -> None:
+        """With the replicas' addresses, by name."""
+        members = frozenset(f"{name} {address}" for name, address in addresses.items())
+        await self._merge(Marks(addresses=members, members=members, leaked=leaked))
 
     async def skip_to_epoch(self, epoch: int) -> None:
         await self._merge(Marks(epoch=epoch))
@@ -296,28 +295,9 @@ class Store:
             pause=marks.pause,
             editions=marks.editions,
             used=marks.used,
+            restored_at=marks.restored_at,
+            is_held=marks.is_held,
         )
-
-    async def outliers(self, answers: Sequence[Holdings | None]) -> list[int]:
-        """The replicas that gave no answer, or else those that lack records which another has.
-
-        Once there are none, any majority tells of all that any replica knows. One that cannot catch
-        up, as on a full disk, is in no majority, and need only have been copied from.
-        """
-        heard = {n: each for n, each in enumerate(answers) if each}
-        names = merged(each for each in heard.values() if each.serving).names
-        heard = {n: each for n, each in heard.items() if each.serving or each.marks.names & names}
-        if absent := [n for n in range(len(answers)) if n not in heard]:
-            return absent
-        await self._merge(marks := merged(heard.values()))
-        held = [it for each in heard.values() for it in each.segments.items()]
-        kept = [(segment, records) for segment, records in held if marks.keeps(segment.log)]
-        return [
-            n
-            for n, each in heard.items()
-            if each.serving
-            and any(records.beyond(each.segments.get(name, Held())) for name, records in kept)
-        ]
 
     async def descent(self) -> Descent:
         return merged((await self._replicas.merge(Marks())).values()).descent

@@ -25,6 +25,8 @@ from hopfleet.store.shelf import Shelf
 FORMAT = 1  # of the whole directory
 SEGMENTS, ENDS = "segments", "ends"
 STATE = "state"
+_ORIGIN = "origin"  # an empty file, whose inode and time no copy shares
+_NOWHERE = 0, 0
 
 log = logging.getLogger(__name__)
 
@@ -33,6 +35,7 @@ class _State(msgspec.Struct):
     marks: Marks
     items_at_stop: int | None = None  # records and bundles; set only by a clean stop
     home_at_stop: tuple[int, int] | None = None  # which no copy of the files shares
+    origin: tuple[int, int] | None = None  # where it last caught up; unknown to earlier releases
 
 
 class Disk:
@@ -43,7 +46,9 @@ class Disk:
         self._segments, self._ends = directory / SEGMENTS, directory / ENDS
         self._state_path = directory / STATE
         state = _read_state(self._state_path)
-        self.marks = self._durable_marks = state.marks
+        self.marks, self._origin_path = state.marks, directory / _ORIGIN
+        self._origin = _NOWHERE if state.marks == Marks() else state.origin
+        self._durable = _State(self.marks, origin=self._origin)
         self._writing_marks = asyncio.Lock()
         self._damaged = False
 
@@ -67,9 +72,9 @@ class Disk:
             for segment, end in synced.items()
             if self.marks.keeps(segment.log) and end > self.held.get(segment, Held()).end
         }
-        at_stop = state.items_at_stop
-        is_whole = at_stop is not None and self._count_items() >= at_stop
-        self.stopped_cleanly = is_whole and state.home_at_stop == _home(self._anchor)
+        self.is_original = self._origin is None
+        with suppress(OSError):
+            self.is_original |= self._origin == _home(self._origin_path)
 
     @property
     def sound(self) -> bool:
@@ -89,12 +94,21 @@ class Disk:
         self.check(marks)
         self.marks |= marks
         async with self._writing_marks:
-            if (marks := self.marks) != self._durable_marks:
-                await asyncio.to_thread(_write_state, self._state_path, _State(marks))
-                self._durable_marks = marks
+            if (state := _State(self.marks, origin=self._origin)) != self._durable:
+                await asyncio.to_thread(_write_state, self._state_path, state)
+                self._durable = state
+
+    async def settle(self, marks: Marks) -> None:
+        """Remember them, and that the replica votes with these very files from now on."""
+        if not (self.is_original and self._origin):
+            await asyncio.to_thread(durable.replace, self._origin_path, b"")
+            self._origin = _home(self._origin_path)
+        await self.remember(marks)
+        self.is_original = True
 
     def note_clean_stop(self) -> None:
-        _write_state(self._state_path, _State(self.marks, self._count_items(), _home(self._anchor)))
+        state = _State(self.marks, self._count_items(), _home(self._anchor), self._origin)
+        _write_state(self._state_path, state)
 
     async def append(self, segment: Segment, payloads: list[tuple[int, bytes]]) -> None:
         known = self._offsets.get(segment, {})
@@ -213,7 +227,8 @@ def mark_restored(directory: Path) -> None:
     if state.marks.is_named and not is_in_place:
         if not state.home_at_stop:  # its files may have been copied at different times
             shutil.rmtree(directory / ENDS, ignore_errors=True)
-        _write_state(path, _State(state.marks.restored(zlib.crc32(path.read_bytes()))))
+        marks = state.marks.restored(zlib.crc32(path.read_bytes()))
+        _write_state(path, _State(marks, origin=_NOWHERE))
 
 
 def _home(folder: Path | int) -> tuple[int, int]:

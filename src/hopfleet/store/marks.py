@@ -1,5 +1,6 @@
 """Names for what is stored, and the small facts that replicas promise to remember."""
 
+import time
 from typing import Annotated, NamedTuple, Self, TypeAlias
 
 import msgspec
@@ -110,7 +111,7 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     published: int = 0  # the highest round that has its map
     cancelled: int = 0  # the highest round that the operator sealed
     unbuilt: int = 0  # the highest round that no replica could make a map of; pruning spares it
-    used: int = 0  # the highest version that a restore has taken away
+    used: int = 0  # a restore may have taken away any version up to this
     pause: Pause = Pause()
     editions: tuple[int, ...] = ()  # of the inputs
     epoch: int = 0  # the highest of any writer
@@ -132,8 +133,11 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     backups: frozenset[int] = frozenset()  # that backup's checksum
     elders: frozenset[int] = frozenset()  # the names of the generations before the backup's
     founded: int = 0  # Unix time in ns at which a restore began it, but after any that it knew
-    reminded: int = 0  # `founded`, once agents have had the time to hand revocations back
+    gone_back: int = 0  # the same for when most disks were found to have been put back
+    # The later of the two, once the operator has said that the fleet may go on.
+    confirmed: int = msgspec.field(default=0, name="reminded")
     addresses: frozenset[str] = frozenset()  # "NAME ADDRESS" of its replicas, in any generation
+    members: frozenset[str] = frozenset()  # the same in this one
     # These two belong to a call, and are not kept.
     meant_for: frozenset[int] = frozenset()  # the names that the caller knows, if any
     sender: int = 0  # the caller's place among the replicas, if it is one
@@ -164,8 +168,10 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
             backups=self.backups | other.backups,
             elders=self.elders | other.elders,
             founded=max(self.founded, other.founded),
-            reminded=max(self.reminded, other.reminded),
+            gone_back=max(self.gone_back, other.gone_back),
+            confirmed=max(self.confirmed, other.confirmed),
             addresses=self.addresses | other.addresses,
+            members=self.members | other.members,
         )
         for marks in self, other:
             for log, term in marks.fences.items():
@@ -195,6 +201,19 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
         return bool(self.backups) and not self.is_named
 
     @property
+    def restored_at(self) -> int:
+        return max(self.founded, self.gone_back)
+
+    @property
+    def is_held(self) -> bool:
+        """It may have forgotten a block, a cut or a revocation, and only the operator can say."""
+        return self.confirmed < self.restored_at
+
+    def next_restore(self) -> int:
+        """A time for one, which no earlier confirmation covers even if the clock is behind."""
+        return max(time.time_ns(), self.restored_at + 1, self.confirmed + 1)
+
+    @property
     def descent(self) -> Descent:
         ancestors = (self.former | self.elders) - self.names
         return Descent(tuple(sorted(self.names)), tuple(sorted(ancestors)), self.founded)
@@ -209,6 +228,7 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
             elders=self.elders | self.former,
             incarnations={},  # or one that `grow` adds might seem to have voted before
             removed=frozenset(),
+            members=frozenset(),
         )
 
     @property

@@ -57,7 +57,8 @@ class Holdings(Vote):
     marks: Marks
     segments: dict[Segment, Held]
     bundles: set[Bundle]
-    stopped_cleanly: bool  # it is not serving yet, and found its disk as it left it
+    stopped_cleanly: bool  # never true, but 0.4.0 requires it
+    is_original: bool = True  # not if its files are new or copied. A snapshot passes
     lost_ends: dict[Segment, int] = {}  # of the segments that it found shorter than it had synced
 
 

@@ -52,6 +52,12 @@ def merged(holdings: Iterable[Holdings]) -> Marks:
     return reduce(or_, (each.marks for each in holdings), Marks())
 
 
+def has_gone_back(replicas: int, heard: Collection[Holdings]) -> bool:
+    """Whether a majority has voted with other files than it has now, and may so have forgotten."""
+    voters = {place for each in heard for place in each.incarnations}
+    return 2 * sum(each.place in voters and not each.is_original for each in heard) > replicas
+
+
 def has_never_voted(replica: int, replicas: int, heard: Collection[Holdings]) -> bool:
     """Before its first vote, a newcomer tells its incarnation to most of those before it."""
     earlier = replicas - NEWCOMERS

@@ -5,7 +5,6 @@ import itertools
 import logging
 import secrets
 import shutil
-import time
 from asyncio import to_thread
 from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
 from contextlib import closing, suppress
@@ -32,7 +31,13 @@ from hopfleet.store.protocol import (
     Remnant,
     Vote,
 )
-from hopfleet.store.quorum import RETRY_S, Replicas, covers_all_saved, has_never_voted
+from hopfleet.store.quorum import (
+    RETRY_S,
+    Replicas,
+    covers_all_saved,
+    has_gone_back,
+    has_never_voted,
+)
 from hopfleet.store.rights import allowed
 
 REPAIR_S = 1.0  # between comparisons, with one peer after another
@@ -41,18 +46,28 @@ GLANCE_S = 1.0  # that a replica which is stopping waits for a peer's list
 SWEEP_S = 5.0
 SCRUB_S = 1800.0
 ROOM_BYTES = 256 << 20
-# How long to wait for absent replicas before taking the word of disks that stopped cleanly.
-PATIENCE_S = 10.0
+PATIENCE_S = 10.0  # between complaints about absent replicas
 
 log = logging.getLogger(__name__)
 
 
 class StoreServer:
-    """`addresses` lists the replicas in one order for all of them. This one is at `index`."""
+    """`addresses` lists the replicas in one order for all of them. This one is at `index`.
+
+    `lost` gives the places of those that the operator says are not coming back. Where no disk
+    has anything, it begins a new fleet only if it `may_found` one.
+    """
 
     def __init__(
-        self, network: Network, addresses: Sequence[str], index: int, directory: Path
+        self,
+        network: Network,
+        addresses: Sequence[str],
+        index: int,
+        directory: Path,
+        lost: Callable[[], Collection[int]] = tuple,
+        may_found: Callable[[], bool] = lambda: True,
     ) -> None:
+        self._lost, self._may_found = lost, may_found
         self._replicas = Replicas(network, addresses)
         self._network, self._addresses = network, list(addresses)
         self._is_new = False  # it has never voted, and so its disk has lost nothing
@@ -146,10 +161,10 @@ class StoreServer:
         return is_informed and not any(map(disk.marks.keeps, wanted - disk.shelf.bundles()))
 
     def close(self) -> None:
-        """Record a clean stop, after which a bare majority can start. Cancel `run` first."""
+        """Record a clean stop, after which a copy of the files is a backup. Cancel `run` first."""
         disk = self._disk
-        if disk is not None and disk.sound and (self.serving or disk.stopped_cleanly):
-            with suppress(OSError):  # then the next start is as after a crash
+        if disk is not None and disk.sound and self.serving:
+            with suppress(OSError):  # then `restore` refuses such a copy
                 disk.note_clean_stop()
         self._disk = None
 
@@ -176,13 +191,6 @@ class StoreServer:
             self.count_with(self._addresses + theirs.replicas[len(self._addresses) :])
         return theirs
 
-    async def _hear(self, disk: Disk, marks: Marks) -> None:
-        """If this replica has run since its disk's clean stop, the disk is an old snapshot."""
-        disk.check(marks)
-        if marks.incarnations.get(self._index, 0) > disk.marks.incarnations.get(self._index, 0):
-            disk.stopped_cleanly = False
-        await disk.remember(marks)
-
     async def _merge(self, disk: Disk, marks: Marks) -> Holdings:
         disk.check(marks)
         if marks.sender >= len(self._addresses):
@@ -193,7 +201,7 @@ class StoreServer:
         with (
             files.unless_unwritable()
         ):  # then its vote is void, but others need its list to catch up
-            await self._hear(disk, Marks() if is_wary else marks)
+            await disk.remember(Marks() if is_wary else marks)
             is_durable = True
         return Holdings(
             serving=self.serving and is_durable and not is_wary,
@@ -203,7 +211,8 @@ class StoreServer:
             # Copied, since later records would belong with later marks.
             segments={name: Held(held.end, set(held.missing)) for name, held in disk.held.items()},
             bundles={each for each in disk.shelf.bundles() if each.kind != DRAFT},
-            stopped_cleanly=disk.stopped_cleanly and is_durable,
+            stopped_cleanly=False,
+            is_original=disk.is_original,
             lost_ends=disk.lost_ends,
         )
 
@@ -253,7 +262,7 @@ class StoreServer:
         )
 
     async def _stay_current(self) -> NoReturn:
-        turns, impatient = itertools.count(), False
+        turns = itertools.count()
         while True:
             try:
                 if self._disk is None or not self._disk.sound:
@@ -262,24 +271,27 @@ class StoreServer:
                 if self.serving:
                     await self._repair(self._disk, next(turns))
                 else:
-                    await self._catch_up(self._disk, trust_clean_stops=impatient)
-                    impatient = False
+                    await self._catch_up(self._disk)
                     await self._disk.sweep()  # the process may not live for SWEEP_S
             except TimeoutError:
-                log.warning("cannot catch up until more replicas answer: this disk may be old")
-                impatient = True
+                log.warning(
+                    "cannot catch up until more replicas answer: this disk may be old. "
+                    "If one is gone for good, say so with `hopfleet lost NAME`"
+                )
             except PASSING as error:
                 log.log(logging.DEBUG if self.serving else logging.WARNING, "repair: %s", error)
             await asyncio.sleep(REPAIR_S if self.serving else RETRY_S)
 
-    async def _catch_up(self, disk: Disk, *, trust_clean_stops: bool) -> None:
+    async def _catch_up(self, disk: Disk) -> None:
         """No disk can tell that it is old, so take all that the others have before serving."""
 
         def enough(heard: Collection[Holdings]) -> bool:
             self._is_new |= has_never_voted(self._index, len(self._addresses), heard)
+            places = {each.place for each in heard}.union(lost := self._lost())
+            are_all_left = bool(lost) and places.issuperset(range(len(self._addresses)))
             trusted = sum(
                 each.serving
-                or (trust_clean_stops and each.stopped_cleanly)
+                or (are_all_left and each.is_original)
                 or (self._is_new and each.place == self._index)
                 for each in heard
             )
@@ -293,18 +305,25 @@ class StoreServer:
                     heeds_all=heeds_all,
                 )
             for each in sorted(holdings.values(), key=lambda each: not each.serving):
-                await self._hear(disk, each.marks)  # singly, since one may be another fleet's
+                await disk.remember(each.marks)  # singly, since one may be another fleet's
             return holdings
 
         known = list(disk.marks.incarnations.items())
-        await compare(heeds_all=False)
+        heard = await compare(heeds_all=False)
+        is_blank = not (disk.marks.names or disk.marks.backups or disk.marks.epoch)
+        if is_blank and not (disk.held or self._may_found()):
+            await asyncio.sleep(REPAIR_S)
+            raise Unavailable("all disks are empty: restore a backup, or see `hopfleet init`")
         # By chance, so that disks which all come from a backup do not repeat the lost numbers.
         incarnation = disk.marks.incarnations.get(self._index, 0) + 1 + secrets.randbits(24)
         names = disk.marks.names or frozenset({secrets.randbits(63)})
         drawn = Marks(incarnations={self._index: incarnation}, names=names)
         if disk.marks.is_restored and not disk.marks.names:
-            drawn = replace(drawn, founded=max(time.time_ns(), disk.marks.founded + 1))
-        await disk.remember(drawn)
+            drawn = replace(drawn, founded=disk.marks.next_restore())
+        elif (is_blank and disk.held) or has_gone_back(len(self._addresses), heard.values()):
+            log.warning("most replicas have lost their disks, or run on copies")
+            drawn = replace(drawn, gone_back=disk.marks.next_restore())
+        await disk.settle(drawn)
         heard = await compare(heeds_all=True)
         if 2 * sum(names <= each.marks.names for each in heard.values()) > len(self._addresses):
             await disk.remember(Marks(names=names, is_named=True))
@@ -319,7 +338,7 @@ class StoreServer:
                 with suppress(FileNotFoundError):
                     await to_thread(disk.shelf.verify, bundle)
         await copy_from_all(heard, disk)
-        self._incarnation, disk.stopped_cleanly, self._is_new = incarnation, False, False
+        self._incarnation, self._is_new = incarnation, False
         log.info("caught up, as incarnation %d", incarnation)
 
     async def _repair(self, disk: Disk, turn: int) -> None:
