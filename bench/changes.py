@@ -1,12 +1,15 @@
 """How well `diff` tells of failed core links, by the emulator's truth and in virtual time.
 
 python -m bench.changes --seeds 1 2 [--links 2] [--profile field] [--set prefixes=300] [--cold]
+    [--slower]
 
-Each network is mapped as it is, and again without each of its busiest links in turn.
+Each network is mapped as it is, and again without each of its busiest links in turn,
+or with one link 80 ms slower for the round trip: a busy one, or one that leads to a last hop.
 """
 
 import argparse
 import tempfile
+from dataclasses import replace
 from itertools import product
 from pathlib import Path
 
@@ -63,12 +66,33 @@ def place_of(link, network, answer):
 
 def judge(network, link, old, new):
     has_changed = true_paths(network) != true_paths(network.without_link(link))
-    names = [(network.vantage_name(v), network.prefix_text(p)) for v, p in pairs_of(network)]
-    found = [p.changes for p in pair_changes(old, new, parse_pairs(names))]
-    verdicts = np.array([0 if not each else 1 if each == ["unconfirmed"] else 2 for each in found])
     answer = diff(old, new)
     print(f"seed {network.seed}, link {link}: {place_of(link, network, answer)}", end="")
     print(f", of {answer.cause_count}")
+    count_verdicts(network, old, new, has_changed)
+
+
+def slowed(network, link):
+    edges = network.edges.copy()
+    edges["delay_s"][edges["link"] == link] += 0.04
+    return replace(network, edges=edges)
+
+
+def judge_slower(network, work, old, count, cold):
+    flows, links = Flows(network), network.edges["link"]
+    layers = [flows.layers(*pair) for pair in pairs_of(network)]
+    crossed = [{links[step.edge] for layer in each for step in layer} for each in layers]
+    drawn = np.random.default_rng(network.seed).choice(len(layers), count)
+    for link in *network.busiest_links(count), *(links[layers[n][-1][0].edge] for n in drawn):
+        new = mapped(slowed(network, link), work / f"{link}-slow", None if cold else old.directory)
+        print(f"seed {network.seed}, link {link} slower")
+        count_verdicts(network, old, new, np.array([link in each for each in crossed]))
+
+
+def count_verdicts(network, old, new, has_changed):
+    names = [(network.vantage_name(v), network.prefix_text(p)) for v, p in pairs_of(network)]
+    found = [p.changes for p in pair_changes(old, new, parse_pairs(names))]
+    verdicts = np.array([0 if not each else 1 if each == ["unconfirmed"] else 2 for each in found])
     for name, chosen in ("changed", has_changed), ("unchanged", ~has_changed):
         same, unconfirmed, marked = np.bincount(verdicts[chosen], minlength=3)
         print(f"  {name}: {marked} marked, {unconfirmed} unconfirmed, {same} same", flush=True)
@@ -96,6 +120,7 @@ def main():
     parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE")
     parser.add_argument("--cold", action="store_true", help="later rounds do not know the first")
     parser.add_argument("--repair", action="store_true", help="then map it with the link again")
+    parser.add_argument("--slower", action="store_true", help="links become slower instead")
     parser.add_argument("--work", type=Path, help="keep the maps here, and use them again")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
@@ -104,6 +129,9 @@ def main():
             work = (options.work or Path(scratch)) / str(seed)
             old = mapped(network, work / "whole")
             judge_delays(network, old)
+            if options.slower:
+                judge_slower(network, work, old, options.links, options.cold)
+                continue
             previous = None if options.cold else old.directory
             for link in network.busiest_links(options.links):
                 new = mapped(network.without_link(link), work / str(link), previous)

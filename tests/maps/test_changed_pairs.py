@@ -101,16 +101,16 @@ def test_a_branch_is_not_new_if_it_drew_none_of_many_repeated_flows(tmp_path, fl
     assert changes(built(tmp_path, old, new), (0, 0)) == [expected]
 
 
-@pytest.mark.parametrize(("flow", "expected"), [(0, ["latency"]), (1, [])])
+@pytest.mark.parametrize(("flow", "expected"), [(0, ["latency"]), (1, ["unconfirmed"])])
 def test_the_same_flow_has_become_slower(tmp_path, flow, expected):
     old, new = traced([1, 2, 9], rtt_ms=130), traced([1, 2, 9], rtt_ms=255, flow=flow)
     maps = built(tmp_path, old, new)
     history = path_history(maps, "v0", prefix(0))
     assert changes(maps, (0, 0)) == [expected] == [history.versions[0].changes]
     text = "\n".join(render.path_history(history, every_path=False))
-    assert ("round trip 130.0 ms, now 255.0 ms" in text) == bool(expected)
+    assert ("round trip 130.0 ms, now 255.0 ms" in text) == (flow == 0)
     (text,) = render.pair_changes(*pair_changes(*maps, parse_pairs([("v0", prefix(0))])))
-    assert ("round trip 130.0 ms, now 255.0 ms" in text) == bool(expected)
+    assert ("round trip 130.0 ms, now 255.0 ms" in text) == (flow == 0)
 
 
 def test_one_slow_reply_confirms_no_change(tmp_path):
@@ -227,7 +227,8 @@ def test_a_withdrawn_specific_prefix_is_not_the_same_as_its_cover(tmp_path):
         assert found == [(specific, ["unconfirmed"]), (cover, [])]
     now, was = path_history(maps, "v0", specific).versions
     assert (was.route.prefix, now.route.prefix, now.change) == (specific, cover, "unconfirmed")
-    assert (now.changes, list(map(short, now.lost))) == (["unconfirmed"], [7, 8])
+    assert (now.changes, now.lost) == (["unconfirmed"], [])
+    assert list(map(short, now.only_before)) == [7, 8]
 
 
 def test_ways_part_where_one_of_them_ends(tmp_path):

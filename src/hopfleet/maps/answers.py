@@ -240,6 +240,7 @@ class GraphEdge(msgspec.Struct):
     b: str
     pairs: int
     delay_ms: float | None  # the longest that is known
+    untimed: int = 0  # links that have none
 
 
 class Graph(msgspec.Struct):
@@ -409,11 +410,13 @@ class PathVersion(msgspec.Struct):
     measurements: list[Measurement] = []  # every reply to this vantage toward this prefix
     since: int | None = None  # the map that it is compared with
     changes: list[Kind] = []  # as in `diff`; `change` speaks of the hops alone
-    lost: list[str] = []  # addresses, where the hops differ
+    lost: list[str] = []  # addresses that it is shown to pass no longer
     gained: list[str] = []
     rtt_ms_before: float | None = None  # only with `latency`
     rtt_ms_after: float | None = None
     partial: bool = False  # the map is
+    only_before: list[str] = []  # further addresses of one map, which the other may have missed
+    only_now: list[str] = []
 
 
 class PathHistory(msgspec.Struct):

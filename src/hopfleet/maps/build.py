@@ -19,7 +19,7 @@ from hopfleet.maps.building import compact, spines
 from hopfleet.maps.building.branching.learning import with_branches
 from hopfleet.maps.building.common_sources import CommonSources
 from hopfleet.maps.building.compact import AddressBook
-from hopfleet.maps.building.delays import LateSenders, find_delays
+from hopfleet.maps.building.delays import LateSenders, with_delays
 from hopfleet.maps.building.displacements import newcomers, redealt, unbalanced, without_displaced
 from hopfleet.maps.building.ends import verified_ends, verify_trees
 from hopfleet.maps.building.estimate import estimate
@@ -36,6 +36,7 @@ from hopfleet.maps.building.owners import find_owners
 from hopfleet.maps.building.selection import Selection
 from hopfleet.maps.building.shortfalls import withdraw_short_ends
 from hopfleet.maps.building.spill import Spill
+from hopfleet.maps.building.tails import TargetAnswers
 from hopfleet.maps.building.targets import withdraw_proxied_arrivals, withdraw_replies_past_targets
 from hopfleet.maps.building.verifier import lossy_starts, verified_links
 from hopfleet.maps.building.watching import with_traces
@@ -91,10 +92,15 @@ def build(
             book = AddressBook(found, selection.responders, job, pool)
             numbered = aside.map(book.columns, [found.pop(name) for name in NUMBERED_AHEAD])
             own, sources = OwnResults(found, job, book), CommonSources(found["aliases"])
-            late = LateSenders(book)
+            late, targets = LateSenders(book), TargetAnswers(book)
             sources.hear(selection.read(selection.others))
             tally = write_hops(
-                out_dir, selection, book, labels, found, [own.hear, sources.hear, late.hear]
+                out_dir,
+                selection,
+                book,
+                labels,
+                found,
+                [own.hear, sources.hear, late.hear, targets.hear],
             )
         found["aliases"] = sources.corroborated()
         seconds, sent = selection.seconds
@@ -119,7 +125,7 @@ def build(
 
         def write_draft(draft: ix.Index) -> dict[str, pa.Table]:
             ix.write_fleet(out_dir, job)
-            draft = replace(draft, delays=find_delays(draft, late.heard, pool))
+            draft = replace(with_delays(draft, late.heard), tails=targets.tails(draft))
             draft = replace(
                 draft, times=find_times(draft.replies, draft.refusals, draft.overshoots.key)
             )

@@ -83,27 +83,35 @@ def detailed_route(map_: Map, vantage: str, target: str, explain: bool = False) 
 
 def _add_delays(index: ix.Index, cells: Array, hops: list[DetailedHop]) -> int | None:
     """Returns the hop that surely adds the most, be its delay known closely or not. None does, if
-    a stretch of links that cannot be timed apart adds more."""
+    any other part of the path may add more."""
     links, delays, router, bounds = index.links, index.delays, index.addresses.router, {}
     columns = np.flatnonzero((cells >= 0) & bool(len(delays.ms)))
     # A path may have entered a router by an interface that no flow took to its next link.
     aliases = np.flatnonzero(np.isin(router, router[cells[columns]])).astype(links.near.dtype)
     _, out = spans(links.near.searchsorted(aliases), links.near.searchsorted(aliases + 1))
     keys = link_key(router[links.near[out]], links.far[out], links.gap[out])
-    stretches_ms = [0.0]
-    for before, column in pairwise(columns):
-        rows = out[
-            keys == link_key(router[cells[before]], cells[column], np.array(column - before - 1))
-        ]
-        if len(rows):
-            hops[column].delay_ms = delays.known(rows[:1])["delay_ms"][0].as_py()
-            ms, spread_ms = delays.ms[rows[0]], delays.spread_ms[rows[0]]
-            is_timed = np.isfinite(spread_ms)
-            stretches_ms.append(0.0 if is_timed else stretches_ms.pop() + ms)
-            if ms > spread_ms:
-                bounds[int(column) + 1] = ms - spread_ms, ms
-    slowest = max(bounds, key=bounds.__getitem__, default=None)
-    return slowest if slowest and bounds[slowest][1] > max(stretches_ms) else None
+    rivals_ms: dict[int, float] = {}  # by the hop at which each part ends
+    untimed = set()
+    for before, column in pairwise([NONE, *columns.tolist()]):
+        key = link_key(router[cells[before]], cells[column], np.array(column - before - 1))
+        rows = out[(keys == key) & (before != NONE)]
+        if not len(rows) or UNKNOWN in cells[before + 1 : column]:
+            start_ms, end_ms = 0.0 if before == NONE else hops[before].rtt_ms, hops[column].rtt_ms
+            is_timed = start_ms is not None and end_ms is not None
+            rivals_ms[column + 1] = ((end_ms or 0) - (start_ms or 0)) / 2 if is_timed else np.inf
+            continue
+        hops[column].delay_ms = delays.known(rows[:1])["delay_ms"][0].as_py()
+        ms, spread_ms = delays.ms[rows[0]], delays.spread_ms[rows[0]]
+        rivals_ms[column + 1] = ms
+        if ms > spread_ms:
+            bounds[column + 1] = ms - spread_ms
+        if np.isinf(spread_ms):  # only the sum of such links in a row means anything
+            rivals_ms[column + 1] += rivals_ms.pop(before + 1) if before in untimed else 0
+            untimed.add(column)
+    if not bounds or cells[-1] == UNKNOWN:
+        return None
+    slowest = max(bounds, key=bounds.__getitem__)
+    return slowest if rivals_ms[slowest] >= max(rivals_ms.values()) else None
 
 
 def _support(index: ix.Index, vantage: int, prefix: int, cells: Array) -> Array:

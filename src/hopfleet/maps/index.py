@@ -355,11 +355,28 @@ class Delays:
 
 
 @dataclass(frozen=True)
+class LinkViews:
+    """Each link's delay as each vantage measured it. Its error is much the same in every round."""
+
+    key: Array = field(default_factory=_no_rows)  # a row of `Links`, vantage
+    ms: Array = field(default_factory=_no_rows)  # one way: the median of its flows
+    range_ms: Array = field(default_factory=_no_rows)  # of those; NaN for a single one
+
+
+@dataclass(frozen=True)
 class Times:
     """The quickest round trip from each vantage to each address."""
 
     key: Array = field(default_factory=_no_rows)  # address, vantage
     ms: Array = field(default_factory=_no_rows)
+
+
+@dataclass(frozen=True)
+class Tails:
+    """By prefix: how much later its target answers a flow than its last hop does."""
+
+    ms: Array = field(default_factory=_no_rows)  # NaN unless both did
+    answers: Array = field(default_factory=_no_rows)  # of the target, up to 255
 
 
 @dataclass(frozen=True)
@@ -645,6 +662,8 @@ class Index:
     exchanges: Exchanges = field(default_factory=Exchanges)
     times: Times = field(default_factory=Times)
     owners: Owners = field(default_factory=Owners)
+    tails: Tails = field(default_factory=Tails)
+    link_views: LinkViews = field(default_factory=LinkViews)
 
 
 _OPTIONAL = tuple(part.name for part in fields(Index) if part.default_factory is not MISSING)

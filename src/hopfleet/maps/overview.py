@@ -58,11 +58,19 @@ def _graph(map_: Map, groups: Array, shown: Array, node: Callable[[int, int], Gr
     pairs = loads.pairs.tolist()
     nodes = list(map(node, shown.tolist(), pairs))
     delays = np.full(len(edges), np.nan)
-    np.fmax.at(delays, edge[rows], np.asarray(index.delays.known(rows)["delay_ms"]))
+    np.fmax.at(delays, edge[rows], known := np.asarray(index.delays.known(rows)["delay_ms"]))
+    is_untimed = np.isnan(known) & (links.doubt[rows] == 0)
+    untimed = np.bincount(edge[rows[is_untimed]], minlength=len(edges)).tolist()
     joined = [
         GraphEdge(
-            nodes[key >> 32].name, nodes[key & 0xFFFFFFFF].name, count, ms if ms >= 0 else None
+            nodes[key >> 32].name,
+            nodes[key & 0xFFFFFFFF].name,
+            count,
+            ms if ms >= 0 else None,
+            rest,
         )
-        for key, count, ms in zip(edges.tolist(), pairs[len(shown) :], delays.tolist(), strict=True)
+        for key, count, ms, rest in zip(
+            edges.tolist(), pairs[len(shown) :], delays.tolist(), untimed, strict=True
+        )
     ]
     return Graph(sorted(nodes, key=lambda each: -each.pairs), joined, loads.exact)

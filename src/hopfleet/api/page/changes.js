@@ -4,7 +4,7 @@ import { about } from "./api.js";
 import { html, note } from "./dom.js";
 import { count, milliseconds, plural } from "./format.js";
 import { tabs } from "./lists.js";
-import { interfaceLink, pathLink } from "./place.js";
+import { interfaceLink, pathLink, routerLink } from "./place.js";
 import { CAUSES, coded, KINDS, PARTIAL } from "./words.js";
 
 const wire = ({ near, far, gap }) => html("div", {}, interfaceLink(near), " > ", "* > ".repeat(gap), interfaceLink(far));
@@ -17,17 +17,17 @@ const links = (label, name, meaning) => ({
   row: ({ near, far, gap }) => [interfaceLink(near), interfaceLink(far), gap],
 });
 
-const reroutes = (label, total, pick, meaning) => ({
+const reroutes = (label, total, pick, meaning, isProved) => ({
   label,
   meaning,
   total,
-  headings: ["After", "Was, and now", "For example", ">paths"],
+  headings: ["After", isProved ? "Was, and now" : "In the old map, and in this", "For example", ">paths"],
   pick,
   row: ({ at, before, after, vantage, prefix, pairs, proof, gap_before, gap_after, ends }) => [
     at ? interfaceLink(at) : "the vantage",
     [
-      html("del", { class: "address" }, "* ".repeat(gap_before), ends === "before" ? "the end" : before.address),
-      html("div", { title: proof ? proofText(proof) : "" }, "* ".repeat(gap_after), ends === "after" ? "the end" : interfaceLink(after)),
+      html(isProved ? "del" : "div", { class: "address" }, "* ".repeat(gap_before), ends === "before" ? "the end" : before.address),
+      html("div", { title: proof ? proofText(proof) : "" }, "* ".repeat(gap_after), ends === "after" ? "the end" : [routerLink(after.address), after.name && html("small", {}, ` ${after.name}`)]),
     ],
     pathLink(prefix, { vantage }),
     count(pairs),
@@ -73,6 +73,7 @@ const LISTS = [
     "pairs_rerouted",
     (diff) => [diff.reroute_count, diff.reroutes],
     "Paths that probes show to have moved, by where their ways part.",
+    true,
   ),
   {
     label: "prefixes moved",
@@ -119,8 +120,8 @@ export function drawChanges({ manifest, only }, diff) {
   return [
     tabs("changes", lists),
     note(
-      `Since map ${diff.old}, with ${plural(diff.pairs_compared, diff.sampled ? "sampled path" : "path")} compared`,
-      diff.pairs_unknown > 0 && ` and ${count(diff.pairs_unknown)} partly unknown`,
+      `Since map ${diff.old}, with ${plural(diff.pairs_compared + diff.pairs_unknown, diff.sampled ? "sampled path" : "path")} compared`,
+      diff.pairs_unknown > 0 && `, ${count(diff.pairs_unknown)} of them only in part, as some hops are unknown`,
       ". Targets: ",
       `${count(diff.targets_added)} added, ${count(diff.targets_removed)} removed, `,
       `${count(diff.newly_traced)} newly traced, ${count(diff.newly_unfinished)} newly unfinished.`,

@@ -6,8 +6,9 @@ import { clock, count, duration, milliseconds, moment, plural } from "./format.j
 import { among, paged } from "./lists.js";
 import { asLink, leadsTo, pathLink, routerLink } from "./place.js";
 
-const MAX_LANES = 8;
-const LANE = 16; // pixels
+const USUAL_LANES = 8;
+const MAX_LANES = 200;
+const LANE = 22; // pixels
 const MAX_WARNINGS = 5;
 
 /** All that the fleet keeps, oldest first. It is replaced whenever it changes. */
@@ -26,16 +27,22 @@ export async function followEvents(signal) {
   }
 }
 
-const mood = ({ kind, state }) => (["link_down", "unreachable"].includes(kind) ? "bad" : state ? "warn" : "good");
+const mood = ({ kind, state }) => (["link_down", "router_down", "unreachable"].includes(kind) ? "bad" : state ? "warn" : "good");
 const label = (event) => event.kind.replace("_", " ");
 const chip = (event) => html("a", { class: `chip ${mood(event)}`, ...leadsTo({ event: event.id }) }, label(event));
 
-function where({ near, far, asn, prefix, vantage, rtt_before_ms: before, rtt_after_ms: after, flapping, may_be_idle: idle }) {
+const wire = ({ near, far }) => [routerLink(near), " → ", routerLink(far)];
+
+/** An older event names only one link. */
+const linksOf = ({ links = [], near, far }) => (links.length ? links : [{ near, far }]);
+
+function where({ router, links, near, far, asn, prefix, vantage, rtt_before_ms: before, rtt_after_ms: after, flapping, may_be_idle: idle }) {
   const parts = [
+    router && [routerLink(router), ` with ${plural(links.length, "link")}`],
     prefix ? pathLink(prefix, vantage ? { vantage } : {}) : asn && asLink(asn),
     vantage && `from ${vantage}`,
-    near && [(prefix || asn) && "at ", routerLink(near)],
-    far && ["→ ", routerLink(far)],
+    near && !router && [(prefix || asn) && "at ", routerLink(near)],
+    far && !router && ["→ ", routerLink(far)],
     before !== null && after !== null && `${milliseconds(before)} to ${milliseconds(after)}`,
     flapping && html("span", { class: "chip warn" }, "flapping"),
     idle && html("span", { class: "chip warn" }, "or only idle"),
@@ -43,17 +50,23 @@ function where({ near, far, asn, prefix, vantage, rtt_before_ms: before, rtt_aft
   return parts.filter(Boolean).map((part) => [part, " "]);
 }
 
-/** A lane for each of the latest subjects, with a bar for as long as it was not as before. */
+/** The subjects that get a lane: all that are still not as before, failures first, and then the latest. */
+function lanesOf(all) {
+  const latest = [...Map.groupBy(all, ({ subject }) => subject).values()].sort((a, b) => b.at(-1).id - a.at(-1).id);
+  const [bad, warn, good] = ["bad", "warn", "good"].map((each) => latest.filter((its) => mood(its.at(-1)) === each));
+  const lanes = [...bad, ...warn, ...good].slice(0, Math.min(MAX_LANES, Math.max(USUAL_LANES, bad.length + warn.length)));
+  return { lanes, failures: bad.length, changes: warn.length, hidden: latest.length - lanes.length };
+}
+
+/** Each lane has a bar for as long as its subject was not as before. */
 export function drawTimeline(now) {
-  const subjects = [...new Set(events.map(({ subject }) => subject).reverse())].slice(0, MAX_LANES);
-  if (!subjects.length) return null;
-  const lanes = subjects.map((subject) => events.filter((event) => event.subject === subject));
+  if (!events.length) return null;
+  const { lanes, failures, changes, hidden } = lanesOf(events);
   const last = Math.max(now, events.at(-1).confirmed);
   const first = Math.min(last - 60, ...lanes.map(([event]) => event.last_normal || event.first_seen));
   const x = (time) => `${1 + (98 * (time - first)) / (last - first)}%`;
-  const height = LANE * (lanes.length + 1);
-  function lane(its, n) {
-    const y = LANE * (n + 0.5);
+  function lane(its) {
+    const y = LANE / 2;
     const line = (kind, from, to) => svg("line", { class: kind, x1: x(from), x2: x(to), y1: y, y2: y });
     const mark = (event) =>
       svg(
@@ -63,10 +76,21 @@ export function drawTimeline(now) {
         svg("circle", { class: mood(event), cx: x(event.first_seen), cy: y, r: 5.5 }),
       );
     const lasted = (event, n) => event.state && line(`lasted ${mood(event)}`, event.first_seen, its[n + 1]?.first_seen ?? last);
-    return [line("lane", first, last), its.map(lasted), its.map(mark)];
+    return [
+      html("div", { class: "subject", title: its[0].subject }, chip(its.at(-1)), " ", where(its.at(-1))),
+      svg("svg", { width: "100%", height: LANE }, line("lane", first, last), its.map(lasted), its.map(mark)),
+    ];
   }
-  const end = (time, anchor) => svg("text", { x: x(time), y: height - 2, "text-anchor": anchor }, moment(time));
-  return svg("svg", { width: "100%", height, "aria-label": "Timeline" }, lanes.map(lane), end(first, "start"), end(last, "end"));
+  const open = `Open: ${plural(failures, "failure")}, ${plural(changes, "other change")}.`;
+  return [
+    html("div", { class: "lanes", role: "group", "aria-label": "Timeline" }, lanes.map(lane)),
+    html(
+      "div",
+      { class: "lanes" },
+      html("small", {}, open, hidden > 0 && ` ${plural(hidden, "more subject is", "more subjects are")} only in the list.`),
+      html("small", { class: "axis" }, [first, last].map((time) => html("span", {}, moment(time)))),
+    ),
+  ];
 }
 
 export function drawEvents() {
@@ -75,7 +99,7 @@ export function drawEvents() {
     headings: [">id", "First seen", "What", "Where", ">paths"],
     load: among(
       [...events].reverse(),
-      (each) => [label(each), each.near, each.far, each.prefix, each.vantage, each.asn && `AS${each.asn}`],
+      (each) => [label(each), each.router, ...linksOf(each).flatMap(Object.values), each.prefix, each.vantage, each.asn && `AS${each.asn}`],
       (each) => [each.id, moment(each.first_seen), chip(each), where(each), count(each.paths)],
     ),
   });
@@ -92,6 +116,9 @@ export function drawEvent(id) {
       `It touches ${plural(event.paths, "path")} of map ${event.map}, `,
       `from ${plural(event.vantages, "vantage")} to ${plural(event.prefixes, "prefix", "prefixes")}.`,
     ),
+    event.kind === "link_unused" && note("Its traffic has left it, but it was shown to work."),
+    event.links?.length > 1 && note("Its links:", event.links.map((each) => html("div", {}, wire(each)))),
+    event.alternatives?.length > 0 && note("Or else, by the same packets:", event.alternatives.map((each) => html("div", {}, wire(each)))),
     example && drawExample(example),
   ];
 }
@@ -107,17 +134,19 @@ function drawExample({ vantage, prefix, before, after }) {
   return [note(`Measured from ${vantage} to `, pathLink(prefix, { vantage })), table([">hop", "Before", "After"], rows)];
 }
 
-export const drawWarning = (touching, what) =>
-  touching.length > 0 &&
+export const drawWarning = (touching, what, isSure) =>
+  (touching.length > 0 || !isSure) &&
   html(
     "div",
     { class: "touched", role: "status" },
-    `${plural(touching.length, "event has", "events have")} touched this ${what} since it was mapped.`,
+    touching.length > 0 && `${plural(touching.length, "event has", "events have")} touched this ${what} since it was mapped. `,
+    !isSure && `The fleet cannot tell just now whether ${touching.length ? "more have" : `events have touched this ${what}`}.`,
     touching.slice(-MAX_WARNINGS).map((each) => html("div", {}, clock(each.first_seen), " ", chip(each), " ", where(each))),
   );
 
 /** An event names a router by the address at which its own flows entered that. */
 export function touchingRouter(manifest, { interfaces, aliases }) {
   const own = new Set([...interfaces.map(({ address }) => address), ...aliases]);
-  return events.filter(({ near, far, confirmed }) => confirmed >= manifest.started && (own.has(near) || own.has(far)));
+  const isHere = ({ near, far }) => own.has(near) || own.has(far);
+  return events.filter((event) => event.confirmed >= manifest.started && linksOf(event).some(isHere));
 }

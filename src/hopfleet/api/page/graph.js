@@ -6,7 +6,7 @@ const SERIES = ["#1596a5", "#7d62d6", "#4682dd", "#d4589a", "#8a9a2b", "#9a6b4b"
 const LABEL_WIDTH = 140; // pixels
 const drawn = new Set();
 
-/** Nodes have an `id` and a `group`, and edges a `source`, a `target` and `isSlow`. Both have a
+/** Nodes have an `id` and a `group`, and edges a `source`, a `target` and a `pace`. Both have a
  * `weight` and a `text`. Gives a function that marks changes, each at one node or between two. */
 export async function drawGraph(container, { nodes, edges, onPoint, onChoose }) {
   await null; // the caller has yet to put the container on the page, which gives it a size
@@ -20,7 +20,7 @@ export async function drawGraph(container, { nodes, edges, onPoint, onChoose }) 
     container,
     elements: [
       ...sized(nodes, 10, 34).map((node) => ({ data: { ...node, fill: fill(node) } })),
-      ...sized(edges, 1, 7).map((edge) => ({ data: edge, classes: edge.isSlow ? "slow" : "" })),
+      ...sized(edges, 1, 7).map((edge) => ({ data: edge, classes: edge.pace })),
     ],
     style: styles(colour),
     layout: { name: "preset" },
@@ -93,6 +93,7 @@ const styles = (colour) =>
     },
     edge: { width: "data(size)", "line-color": colour("faint"), opacity: 0.35, "curve-style": "unbundled-bezier" },
     "edge.slow": { "line-color": colour("warn"), opacity: 0.8 },
+    "edge.untimed": { "line-style": "dotted", opacity: 0.55 },
     "edge.up": { "line-color": colour("good"), "line-style": "dashed", opacity: 1, width: 4 },
     "edge.down": { "line-color": colour("bad"), "line-style": "dashed", opacity: 1, width: 4 },
     "node.up": { "border-color": colour("good"), "border-width": 4 },

@@ -50,6 +50,8 @@ function entry(found, prefix) {
     route && note("Ending: ", endingOf(route), "."),
     through("No longer through ", lost),
     through("Now through ", gained),
+    through("Not seen this time, and perhaps only missed: ", found.only_before),
+    through("Not seen last time, and perhaps only missed: ", found.only_now),
     proof && note(proofText(proof)),
     replies.length > 0 &&
       html(

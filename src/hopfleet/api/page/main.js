@@ -34,6 +34,7 @@ let hasFailed = false; // the last showMap, which the next poll repeats
 let heard = null; // when a poll last went well
 let hasFleet = false;
 let drawn = null; // the events on the page
+const warned = {}; // by panel, its subject and the events that have touched that
 let gestures = 0;
 let suggesting = new AbortController();
 
@@ -78,7 +79,7 @@ async function showMap(mine, settle) {
       error.isMistake ? error : Promise.reject(error),
     ),
   );
-  warnOf(mine, "path", async () => (await ask("path", { vantage, target })).events);
+  warnOf(mine, "path", [manifest.id, vantage, target], () => ask("path", { vantage, target }));
   const lists = contents.show({ manifest }, (signal) =>
     Promise.all(["watched", "unfinished", "unseen"].map((list) => ask(list, { limit: 0 }, signal))),
   );
@@ -89,16 +90,24 @@ async function showMap(mine, settle) {
   if (mine !== turn) return;
   preset("router-form", { router: name ?? "" });
   const around = name && router.show({ manifest, name, far }, (signal) => ask("neighbourhood", { router: name }, signal));
-  warnOf(mine, "router", async () => touchingRouter(manifest, await around));
+  warnOf(mine, "router", [manifest.id, name], async () => ({ events: around ? touchingRouter(manifest, await around) : [] }));
   if (around) around.then(settle);
   else router.clear();
 }
 
-/** Beside a panel, which keeps its answer while events come. If the question fails, it complains. */
-async function warnOf(mine, panel, touching) {
-  put(byId(`${panel}-events`));
-  const found = events.length ? await touching().catch(() => []) : [];
-  if (mine === turn) put(byId(`${panel}-events`), drawWarning(found, panel));
+/** Beside a panel, which keeps its answer while events come. A warning stands until the panel's
+ * subject changes, or the server says that it no longer applies. */
+async function warnOf(mine, panel, subject, ask) {
+  const show = (found, isSure) => {
+    warned[panel] = { subject, found };
+    put(byId(`${panel}-events`), drawWarning(found, panel, isSure));
+  };
+  if (!isSame(warned[panel]?.subject, subject)) show([], true);
+  const unsure = (error) => ({ events: [], events_unknown: panel === "path" && !error.isMistake });
+  const answer = events.length ? await ask().catch(unsure) : { events };
+  if (mine !== turn) return;
+  const { found } = warned[panel];
+  show(answer.events_unknown && found.length > answer.events.length ? found : answer.events, !answer.events_unknown);
 }
 
 function showOverview(manifest) {
@@ -207,7 +216,9 @@ async function showEvents(signal) {
   const isOn = await followEvents(signal);
   put(byId("monitoring"), html("span", { class: isOn ? "chip good" : "chip" }, isOn ? "monitoring" : "not monitoring"));
   byId("events").hidden = !(events.length || hasFleet);
+  const scrolled = byId("timeline").firstChild?.scrollTop;
   redraw(byId("timeline"), drawTimeline(hasFleet ? Date.now() / 1000 : 0));
+  if (scrolled) byId("timeline").firstChild?.scrollTo(0, scrolled);
   if (drawn === events) return;
   drawn = events;
   put(byId("event-list"), drawEvents());

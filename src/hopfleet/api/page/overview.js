@@ -49,9 +49,11 @@ function drawView({ heading, nameOf, placeOf }, { nodes, edges, exact: isExact }
       const words = new Set([name, asn && `AS${asn}`, paths(pairs)]);
       return { id: name, group: asn, weight: pairs, text: [...words].filter(Boolean).join(", ") };
     }),
-    edges: edges.map(({ a, b, pairs, delay_ms: ms }) => {
-      const delay = ms === null ? "" : `, up to ${milliseconds(ms)} one way`;
-      return { source: a, target: b, weight: pairs, isSlow: ms >= SLOW_MS, text: `${a} <> ${b}, ${paths(pairs)}${delay}` };
+    edges: edges.map(({ a, b, pairs, delay_ms: ms, untimed }) => {
+      const others = untimed ? `, and ${plural(untimed, "link")} of unknown delay` : "";
+      const delay = ms === null ? "delay unknown" : `up to ${milliseconds(ms)} one way${others}`;
+      const pace = ms >= SLOW_MS ? "slow" : ms === null || untimed ? "untimed" : "quick";
+      return { source: a, target: b, weight: pairs, pace, text: `${a} <> ${b}, ${paths(pairs)}, ${delay}` };
     }),
     onPoint: (text) => put(caption, text),
     onChoose: (name) => go(placeOf(name)),
@@ -70,7 +72,13 @@ function drawView({ heading, nameOf, placeOf }, { nodes, edges, exact: isExact }
     html("span", { title: exact(pairs) }, count(pairs)),
     percent(pairs / total),
   ];
-  const keys = { slow: `${SLOW_MS} ms or more one way`, down: `has a ${CAUSES.link_down}`, up: `has a ${CAUSES.link_up}` };
+  const keys = {
+    quick: `under ${SLOW_MS} ms one way`,
+    slow: `${SLOW_MS} ms or more`,
+    untimed: "has a link of unknown delay",
+    down: `has a ${CAUSES.link_down}`,
+    up: `has a ${CAUSES.link_up}`,
+  };
   const legend = Object.entries(keys).map(([kind, text]) => html("span", {}, html("i", { class: `dash ${kind}` }), text));
   return [
     html("div", {}, canvas, html("div", { class: "legend" }, legend), caption),

@@ -99,7 +99,7 @@ function listing({ interfaces, incoming, outgoing }) {
         [html("span", { class: "address" }, far.address), far.name && html("small", {}, ` ${far.name}`)],
         doubt,
         gap,
-        delay !== null && milliseconds(delay),
+        delay === null ? html("small", {}, "unknown") : milliseconds(delay),
         html("a", toRouter(near.address, far.address), "drain"),
       ],
     ),

@@ -7,7 +7,7 @@ Some replies take longer than forwarding does: a router may be slow to make them
 the end of a tunnel first (RFC 3032, 2.3.2). Links at such a router get no delay.
 """
 
-from concurrent.futures import Executor
+from dataclasses import replace
 from itertools import pairwise
 
 import numpy as np
@@ -16,7 +16,7 @@ import pyarrow.compute as pc
 
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, find, run_starts, to_numpy
+from hopfleet.maps.arrays import NONE, Array, find, in_threads, run_starts, to_numpy
 from hopfleet.maps.building.compact import AddressBook
 from hopfleet.maps.hops import flow_steps
 from hopfleet.maps.sightings import link_key
@@ -61,9 +61,10 @@ def _overtaken(hops: pa.Table) -> pa.ChunkedArray:
     return least["responder"].filter((own - behind) / 2 > REFUTED * errors)
 
 
-def find_delays(index: ix.Index, was_late: Array, pool: Executor) -> ix.Delays:
-    replies, links, router = index.replies, index.links, index.addresses.router
-    wires, wire = np.unique(link_key(router[links.near], links.far, links.gap), return_inverse=True)
+def find_views(index: ix.Index) -> tuple[ix.LinkViews, Array]:
+    """And how far off each may be. Links from one router to one address share the first's rows."""
+    replies, router = index.replies, index.addresses.router
+    wires, firsts, _ = _wires(index)
 
     def samples(bounds: tuple[int, int]) -> tuple[Array, Array, Array]:
         near, far, gap, near_ms, far_ms = flow_steps(replies, np.arange(*bounds))
@@ -72,13 +73,27 @@ def find_delays(index: ix.Index, was_late: Array, pool: Executor) -> ix.Delays:
         return keys[kept], near_ms[kept], (far_ms - near_ms)[kept] / 2
 
     cuts = replies.key.searchsorted(replies.key[_REPLIES_PER_TASK::_REPLIES_PER_TASK] >> 16 << 16)
-    parts = pool.map(samples, pairwise([0, *cuts, len(replies.flow)]))
+    parts = in_threads(samples, pairwise([0, *cuts, len(replies.flow)]))
     keys, distances, delays = map(np.concatenate, zip(*parts, strict=True))
-    views, delays, flows = _medians(keys, delays)
+    views, delays, flows, ranges = _medians(keys, delays)
     errors = np.hypot(ASYMMETRY * _medians(keys, distances)[1], JITTER_MS / np.sqrt(flows))
+    times = (each.astype(np.float32) for each in (delays, np.where(flows > 1, ranges, np.nan)))
+    return ix.LinkViews(ix.pair_key(firsts[views >> 16], views & 0xFFFF), *times), errors
 
+
+def _wires(index: ix.Index) -> tuple[Array, Array, Array]:
+    """The sorted keys (router, far, gap), the first link of each, and each link's among them."""
+    links = index.links
+    keys = link_key(index.addresses.router[links.near], links.far[:], links.gap[:])
+    return np.unique(keys, return_index=True, return_inverse=True)
+
+
+def with_delays(index: ix.Index, was_late: Array) -> ix.Index:
+    links, router, (wires, _, wire) = index.links, index.addresses.router, _wires(index)
+    views, errors = find_views(index)
+    owner, delays = wire[ix.high(views.key)], views.ms
     least = np.full(len(wires), np.inf)
-    np.minimum.at(least, owner := views >> 16, errors)
+    np.minimum.at(least, owner, errors)
     weights = (errors <= NEARBY * least[owner]) / errors**2
     weights /= np.bincount(owner, weights)[owner]
     mean = np.bincount(owner, weights * delays, len(wires))
@@ -87,7 +102,8 @@ def find_delays(index: ix.Index, was_late: Array, pool: Executor) -> ix.Delays:
     is_late = _are_slow(len(router), links, mean[wire], least[wire]) | was_late
     is_untimed = np.bincount(wire, is_late[links.near] | is_late[links.far], len(wires)) > 0
     columns = np.where(is_untimed, mean, mean.clip(0)), np.where(is_untimed, np.inf, spread)
-    return ix.Delays(*(each[wire].astype(np.float32) for each in columns))
+    found = ix.Delays(*(each[wire].astype(np.float32) for each in columns))
+    return replace(index, delays=found, link_views=views)
 
 
 def _are_slow(addresses: int, links: ix.Links, delays: Array, errors: Array) -> Array:
@@ -100,11 +116,12 @@ def _are_slow(addresses: int, links: ix.Links, delays: Array, errors: Array) -> 
     return np.asarray(lag > 0)
 
 
-def _medians(keys: Array, values: Array) -> tuple[Array, Array, Array]:
-    """The keys in order, each with the median and the count of its values."""
+def _medians(keys: Array, values: Array) -> tuple[Array, Array, Array, Array]:
+    """The keys in order, each with the median, the count and the range of its values."""
     ticks = (values * _TICKS_PER_MS).round().astype(np.int64).clip(-_ZERO, _ZERO - 1) + _ZERO
     keys, ticks = np.divmod(np.sort(keys * 2 * _ZERO + ticks), 2 * _ZERO)
     starts = run_starts(keys)
     counts = np.diff(starts, append=len(keys))
     middle = (ticks[starts + counts // 2] + ticks[starts + (counts - 1) // 2]) / 2
-    return keys[starts], (middle - _ZERO) / _TICKS_PER_MS, counts
+    ranges = (ticks[starts + counts - 1] - ticks[starts]) / _TICKS_PER_MS
+    return keys[starts], (middle - _ZERO) / _TICKS_PER_MS, counts, ranges

@@ -8,8 +8,8 @@ from hopfleet.core.errors import InputError
 from hopfleet.core.prefix_table import keys_of
 from hopfleet.inputs import parse_prefix
 from hopfleet.maps.answers import DetailedRoute, PathHistory, PathVersion
-from hopfleet.maps.arrays import NONE, Array, distinct
-from hopfleet.maps.changes.pairs import Comparison
+from hopfleet.maps.arrays import NONE, Array, distinct, find
+from hopfleet.maps.changes.pairs import Comparison, Difference, Verdicts
 from hopfleet.maps.explain import detailed_route, measurements
 from hopfleet.maps.inference.walk import is_complete, walk
 from hopfleet.maps.paths import replies_of
@@ -78,10 +78,23 @@ def _compare(entry: PathVersion, old: Map, new: Map, pair: tuple[Array, Array]) 
     elif verdicts.is_whole[0]:
         entry.change = "unconfirmed" if "unconfirmed" in entry.changes else "same"
     if entry.change in ("rerouted", "unconfirmed"):
-        entry.lost, entry.gained = (
-            each.ways.side.map.texts(distinct(each.ways.address[each.is_own]))
-            for each in (verdicts.lost, verdicts.gained)
-        )
+        entry.lost, entry.only_before = _own_addresses(verdicts, verdicts.lost, verdicts.gained)
+        entry.gained, entry.only_now = _own_addresses(verdicts, verdicts.gained, verdicts.lost)
+
+
+def _own_addresses(
+    verdicts: Verdicts, ours: Difference, theirs: Difference
+) -> tuple[list[str], list[str]]:
+    """Those that the other round shows the pair not to pass, and those that it may have missed."""
+    ways = ours.ways
+    is_own = ours.is_own & (find(theirs.ways.met, ways.keys) == NONE)
+    is_shown = ours.is_proved
+    # Any other may lie on a part of the new way that was not probed.
+    if verdicts.is_whole[0] and not theirs.ways.side.map.manifest.cancelled:
+        is_shown = ours.is_bypassed | verdicts.kinds["path"][0]
+    unsure = distinct(ways.address[is_own & ~(is_shown & verdicts.is_rerouted[0])])
+    texts = ways.side.map.texts
+    return texts(np.setdiff1d(ways.address[is_own], unsure)), texts(unsure)
 
 
 def _compare_targets(entry: PathVersion, old: DetailedRoute, new: DetailedRoute) -> None:
@@ -89,4 +102,5 @@ def _compare_targets(entry: PathVersion, old: DetailedRoute, new: DetailedRoute)
     entry.since, entry.changes = old.map, ["unconfirmed"]
     if entry.change != "unknown":
         was, now = ({a for hop in each.hops for a in hop.addresses} for each in (old, new))
-        entry.change, entry.lost, entry.gained = "unconfirmed", sorted(was - now), sorted(now - was)
+        entry.change = "unconfirmed"
+        entry.only_before, entry.only_now = sorted(was - now), sorted(now - was)

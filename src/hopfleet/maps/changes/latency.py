@@ -1,5 +1,7 @@
 """A pair's round trip in two maps, to the furthest router that answered its vantage in both."""
 
+from typing import NamedTuple
+
 import numpy as np
 
 from hopfleet.maps import index as ix
@@ -11,9 +13,20 @@ LEAST_MS, LEAST_SHARE = 10.0, 0.2  # by which the slower exceeds the quicker
 LEAST_REPLIES = 3
 
 
-def compare_times(was: Ways, now: Ways, is_rerouted: Array) -> tuple[Array, Array, Array]:
-    """The quickest times, in a row for each map or NaN; whether each pair's have changed; and
-    whether they differ by too few replies to tell."""
+class Timing(NamedTuple):
+    """By pair."""
+
+    rtt_ms: Array  # a row for each map; NaN where the two cannot be compared
+    has_changed: Array
+    may_have_changed: Array  # they differ by too few replies to tell
+
+
+def matters(before: Array, after: Array) -> Array:
+    least = np.maximum(LEAST_MS, LEAST_SHARE * np.minimum(before, after))
+    return np.asarray(abs(after - before) >= least)
+
+
+def compare_times(was: Ways, now: Ways, is_rerouted: Array) -> Timing:
     (old_keys, *old), (new_keys, *new) = _times(was, is_rerouted), _times(now, is_rerouted)
     keys, ours, theirs = np.intersect1d(old_keys, new_keys, True, return_indices=True)
     times, scatter, counts, hops = (
@@ -24,8 +37,7 @@ def compare_times(was: Ways, now: Ways, is_rerouted: Array) -> tuple[Array, Arra
     # Some routers take their time over a reply, and a different one for each.
     noise, change = np.zeros((2, len(is_rerouted)))
     np.maximum.at(noise, pairs, scatter.max(axis=0) * ~is_rerouted[pairs])
-    least = np.maximum(np.maximum(LEAST_MS, noise[pairs]), LEAST_SHARE * times.min(axis=0))
-    change[pairs[furthest]] = (rise * (abs(rise) >= least))[furthest]
+    change[pairs[furthest]] = (rise * (matters(*times) & (abs(rise) >= noise[pairs])))[furthest]
     margin = np.minimum(LEAST_MS, abs(change) / 2)
     agrees = abs(rise - change[pairs]) < margin[pairs]
     slow = np.bincount(pairs, np.where(rise > 0, counts[1], counts[0]) * agrees, len(change))
@@ -33,7 +45,7 @@ def compare_times(was: Ways, now: Ways, is_rerouted: Array) -> tuple[Array, Arra
     is_shown = is_rerouted | (slow >= LEAST_REPLIES) | ((slow > 1) & (noise < LEAST_MS))
     rtt_ms = np.full((2, len(is_rerouted)), np.nan)
     rtt_ms[:, pairs[furthest]] = times[:, furthest]
-    return rtt_ms, (change != 0) & is_shown, (change != 0) & ~is_shown
+    return Timing(rtt_ms, (change != 0) & is_shown, (change != 0) & ~is_shown)
 
 
 def _to_target(ways: Ways) -> Array:

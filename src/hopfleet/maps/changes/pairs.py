@@ -11,8 +11,9 @@ from hopfleet.maps.answers import Kind
 from hopfleet.maps.arcs import rows_at
 from hopfleet.maps.arrays import NONE, Array, find, first_rows, hashed, in_threads
 from hopfleet.maps.changes.alignment import Alignment, Side
+from hopfleet.maps.changes.delays import Delays
 from hopfleet.maps.changes.endings import compare_endings
-from hopfleet.maps.changes.latency import compare_times
+from hopfleet.maps.changes.latency import Timing, compare_times
 from hopfleet.maps.changes.links import Missing
 from hopfleet.maps.changes.moves import have_moved
 from hopfleet.maps.changes.repeats import Repeats
@@ -40,6 +41,20 @@ class Difference:
     @property
     def is_proved(self) -> Array:
         return np.asarray((self.link != NONE) | (self.proof != NONE))
+
+    @property
+    def is_bypassed(self) -> Array:
+        """By step: whether it is its own, and every way through it has a proved step."""
+        ways, is_open = self.ways, ~self.is_proved
+        return np.asarray(self.is_own & ~(is_open & ways.come_to(is_open) & ways.go_on(is_open)))
+
+    @property
+    def cuts_every_way(self) -> Array:
+        """By pair."""
+        ways, is_open = self.ways, ~self.is_proved
+        return np.asarray(
+            ways.is_whole & ~ways.pairs_with(is_open & ways.come_to(is_open) & ways.is_last)
+        )
 
 
 @dataclass(frozen=True)
@@ -71,7 +86,7 @@ class Verdicts:
 class Comparison:
     def __init__(self, old: Map, new: Map) -> None:
         self.both = both = Alignment(old, new)
-        self.repeats = Repeats(both)
+        self.repeats, self._delays = Repeats(both), Delays(both)
         self.missing = {side: Missing(both, self.repeats, side) for side in (both.old, both.new)}
 
     def judge(self, vantages: Array, prefixes: Array) -> Iterator[Verdicts]:
@@ -99,19 +114,39 @@ class Comparison:
         ends_otherwise, may_end_otherwise = compare_endings(
             self.both, earlier, (vantages, prefixes)
         )
+        # Where a round left ways unprobed, only proofs can show that none of the old ones is left.
+        is_thin = ~is_whole | old.map.manifest.cancelled | new.map.manifest.cancelled
+        is_unsure = (
+            is_rerouted & is_apart & is_thin & ~has_moved & ~(has_ends & lost.cuts_every_way)
+        )
+        is_apart &= ~is_unsure
         is_open = ~(lost.has_shared_way | gained.has_shared_way | self._is_guess(lost, gained))
         is_open |= ~is_whole | self._is_untested(lost) | self._is_untested(gained)
         is_open |= self.missing[old].may_have_served(was) | self.missing[new].may_have_served(now)
-        rtt_ms, has_other_time, may_have_other_time = compare_times(was, now, is_rerouted)
+        rtt_ms, has_other_time, may_have_other_time = self._timing(was, now, is_rerouted)
         kinds: dict[Kind, Array] = {
             "path": is_rerouted & is_apart,
             "branch": is_rerouted & ~is_apart,
             "ending": ends_otherwise & has_ends,
             "latency": has_other_time,
-            "unconfirmed": (is_open & ~is_rerouted) | may_end_otherwise | may_have_other_time,
+            "unconfirmed": (is_open & ~is_rerouted)
+            | is_unsure
+            | may_end_otherwise
+            | may_have_other_time,
         }
         proof[~is_rerouted] = NONE
         return Verdicts(vantages, prefixes, is_whole, has_moved, kinds, proof, rtt_ms, lost, gained)
+
+    def _timing(self, was: Ways, now: Ways, is_rerouted: Array) -> Timing:
+        """A pair's own times go first where they show a change. Where they show none, they may
+        have stopped short of it, or taken another branch."""
+        own = compare_times(was, now, is_rerouted)
+        inferred = self._delays.compare(now)
+        is_left = ~(own.has_changed | is_rerouted)
+        has_changed = own.has_changed | (inferred.has_changed & is_left)
+        may_have_changed = own.may_have_changed | (inferred.may_have_changed & is_left)
+        rtt_ms = np.where(inferred.has_changed & is_left, inferred.rtt_ms, own.rtt_ms)
+        return Timing(rtt_ms, has_changed, may_have_changed & ~has_changed)
 
     def _difference(self, ours: Ways, theirs: Ways) -> Difference:
         side, missing = ours.side, self.missing[ours.side]

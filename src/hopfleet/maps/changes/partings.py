@@ -28,7 +28,10 @@ def partings(verdicts: Verdicts, repeats: Repeats, pairs: Array) -> Iterator[tup
     # Forks are named by the old map's nodes. The vantage's is 0, and one that it lacks is NONE.
     old_forks = ix.pair_key(was.pair, was.near + 1)
     new_forks = _as_forks(now, was, now.near)
-    old_scores, new_scores = (_scores(each, verdicts.proof, repeats) for each in (lost, gained))
+    sent, sent_now = (_are_senders(each, verdicts.proof, repeats) for each in (was, now))
+    # A probe's two answers mark a fork only together. An earlier change may just have moved them.
+    old_scores = _scores(lost, sent, np.isin(old_forks, new_forks[sent_now]))
+    new_scores = _scores(gained, sent_now, np.isin(new_forks, old_forks[sent]))
     left, taken = _best(old_forks, old_scores), _best(new_forks, new_scores)
     rows = find(new_forks[taken], old_forks[left])
     left, taken = left[rows != NONE], taken[rows[rows != NONE]]
@@ -61,10 +64,15 @@ def _at(column: Array, rows: Array, absent: int = NONE) -> Array:
     return np.asarray(np.append(column, absent)[rows])
 
 
-def _scores(difference: Difference, proof: Array, repeats: Repeats) -> Array:
+def _are_senders(ways: Ways, proof: Array, repeats: Repeats) -> Array:
+    """By step: whether it answered its pair's proof."""
+    return np.asarray(ways.address == np.append(repeats.senders[ways.side], NONE)[proof[ways.pair]])
+
+
+def _scores(difference: Difference, is_sender: Array, is_beside_other: Array) -> Array:
     """By step: how surely the change begins with it."""
     ways = difference.ways
-    is_sender = ways.address == np.append(repeats.senders[ways.side], NONE)[proof[ways.pair]]
+    is_sender = is_sender & (difference.is_own | is_beside_other)
     is_told = difference.is_own & (difference.is_proved | is_sender)
     leads_there = is_told | ways.go_on(difference.is_own, ends=is_told)
     return np.asarray(difference.is_parting * (1 + 4 * leads_there) + 2 * is_sender)

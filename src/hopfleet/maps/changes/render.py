@@ -55,10 +55,12 @@ def diff(answer: answers.Diff) -> Iterator[str]:
     )
     if answer.pairs_rerouted:
         yield f"{counted(answer.pairs_rerouted, 'path')} rerouted"
-        yield from _reroutes(answer.reroutes, answer.reroute_count)
+        yield from _reroutes(answer.reroutes, answer.reroute_count, "was {}, now {}")
     if answer.pairs_unconfirmed:
         yield f"{counted(answer.pairs_unconfirmed, 'path')} different, but no probe confirms it"
-        yield from _reroutes(answer.unconfirmed, answer.unconfirmed_count)
+        yield from _reroutes(
+            answer.unconfirmed, answer.unconfirmed_count, "the old map has {}, the new {}"
+        )
     for what, changes in (
         ("that only lost their traffic", answer.bypassed),
         ("appeared", answer.appeared),
@@ -110,13 +112,13 @@ def _coded(word: str, code: int | None) -> str:
     return word if code is None else f"{word} ({unreachable(code)})"
 
 
-def _reroutes(changes: list[answers.Reroute], count: int) -> Iterator[str]:
+def _reroutes(changes: list[answers.Reroute], count: int, ways: str) -> Iterator[str]:
     for change in changes:
         at = named(change.at) if change.at else "the vantage"
         yield f"  {change.pairs:,} after {at}, such as {change.vantage} to {change.prefix}"
         was = _next(change.before, change.gap_before, change.ends == "before")
         now = _next(change.after, change.gap_after, change.ends == "after")
-        yield f"      was {was}, now {now}"
+        yield f"      {ways.format(was, now)}"
         if change.proof:
             yield f"      {_proof(change.proof)}"
     yield from more(count, changes)
@@ -141,7 +143,12 @@ def path_history(answer: answers.PathHistory, every_path: bool) -> Iterator[str]
         when = f"{started:%Y-%m-%d %H:%M:%S} to {finished:%H:%M:%S} UTC"
         news = ["another ending"] * ("ending" in entry.changes) + [_CHANGES[entry.change]]
         yield f"map {entry.version}, {when}: {'; '.join(filter(None, [*news, _times(entry)]))}"
-        for what, addresses in ("no longer through", entry.lost), ("now through", entry.gained):
+        for what, addresses in (
+            ("no longer through", entry.lost),
+            ("now through", entry.gained),
+            ("not seen this time, and perhaps only missed:", entry.only_before),
+            ("not seen last time, and perhaps only missed:", entry.only_now),
+        ):
             yield from [f"  {what} {' '.join(addresses)}"] * bool(addresses)
         if entry.proof:
             yield f"  {_proof(entry.proof)}"

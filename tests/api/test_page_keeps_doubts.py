@@ -1,0 +1,75 @@
+"""The page hides no open failure, and shows nothing as known that is not."""
+
+import time
+
+from playwright.sync_api import expect
+
+from hopfleet.api.backend import SavedMaps
+from hopfleet.core.events import Kind
+from tests.maps.test_changed_pairs import built, traced
+from tests.maps.test_delays import timed
+from tests.maps.test_thin_evidence import shifted
+from tests.support.events import change
+from tests.support.maps import Sketch, ip, prefix
+
+
+def test_an_open_failure_keeps_its_lane(page, url, fleet):
+    now = time.time()
+    fleet.report(change("core", at=now - 90, near=ip(1), far=ip(2)))
+    for state in "moved", "":
+        fleet.report(*(change(n, state, now - 9, kind=Kind.REROUTED, asn=n) for n in range(1, 13)))
+    page.goto(url)
+    expect(page.locator("#timeline .subject").first).to_have_text(f"link down {ip(1)} → {ip(2)}")
+    expect(page.locator("#timeline .lasted.bad")).to_have_count(1)
+    expect(page.locator("#timeline")).to_contain_text("1 failure, 0 other changes. 5 more subjects")
+    fleet.report(*(change(f"link {n}", at=now, near=ip(n), far=ip(2)) for n in range(20, 40)))
+    expect(page.locator("#timeline .lasted.bad")).to_have_count(21)
+
+
+def test_a_paths_warning_stays_while_the_server_is_frozen(page, url, fleet):
+    fleet.report(change(1, near=ip(2), far=ip(7)))
+    page.goto(f"{url}/#vantage=v0&target={prefix(1)}")
+    warning = page.locator("#path-events")
+    expect(warning).to_contain_text("1 event has touched this path")
+    held = []
+    page.route("**/v1/**", lambda route: held.append(route))
+    page.get_by_label("Router", exact=True).fill(ip(1))
+    with page.expect_request("**/path?*"):
+        page.keyboard.press("Enter")
+    assert "1 event has touched this path" in warning.inner_text()
+    page.wait_for_timeout(100)
+    for route in held:
+        route.abort()
+    expect(warning).to_contain_text("cannot tell just now whether more have")
+    expect(warning).to_contain_text("1 event has touched this path")
+    page.unroute_all(behavior="ignoreErrors")
+
+
+def test_a_link_of_unknown_delay_is_not_drawn_like_a_quick_one(page, serve, tmp_path):
+    map_ = timed(Sketch(1), 0, {10: 2, 20: 6, 30: 166, 40: 170}).build(tmp_path)
+    page.goto(serve(SavedMaps([map_.directory])))
+    expect(page.locator("#overview .legend")).to_contain_text("unknown delay")
+    page.wait_for_function("() => document.querySelector('.graph')._cyreg?.cy.edges().length")
+    drawn = page.evaluate(
+        "() => document.querySelector('.graph')._cyreg.cy.edges()"
+        ".map((edge) => [edge.data('source'), edge.style('line-style')])"
+    )
+    assert dict(drawn) == {ip(10): "solid", ip(20): "solid", ip(30): "dotted"}
+
+
+def test_hops_that_were_only_not_probed_are_not_gone(page, serve, tmp_path):
+    (new := Sketch(1, vantages=1)).probe(0, 0, [1, 2, 5])
+    old = traced([1, 2, 3, 8, 9]).build(tmp_path / "1")
+    maps = [old.directory, new.build(tmp_path / "2", 2, cancelled=True).directory]
+    page.goto(f"{serve(SavedMaps(maps))}/#map=2&path.history=open")
+    missed = page.locator(".history .note", has_text="Not seen this time")
+    expect(missed).to_contain_text(f"{ip(8)} {ip(9)}")
+    gone = page.locator(".history .note", has_text="No longer through").all_inner_texts()
+    assert ip(9) not in "".join(gone)
+
+
+def test_a_changes_row_has_two_addresses(page, serve, tmp_path):
+    maps = [each.directory for each in built(tmp_path, *shifted())]
+    page.goto(serve(SavedMaps(maps)))
+    page.get_by_role("tab", name="paths rerouted").click()
+    expect(page.locator("#changes td").nth(1)).to_have_text(ip(20) + ip(70))
