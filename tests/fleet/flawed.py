@@ -203,7 +203,7 @@ def is_a_later_release():
 
     def grown(value):
         if isinstance(value, msgspec.Struct):
-            given = msgspec.structs.asdict(value).items()
+            given = zip(value.__struct_encode_fields__, msgspec.structs.astuple(value), strict=True)
             fields = {name: grown(each) for name, each in given if each is not msgspec.UNSET}
             fields["later"] = ["a field", 1]
             return [*fields.values()] if value.__struct_config__.array_like else fields
