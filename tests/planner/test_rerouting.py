@@ -16,8 +16,6 @@ from hopfleet.lab.simulator.faults import Incident, Mishap
 from hopfleet.maps.manifest import read_manifest
 from hopfleet.maps.reader import Map
 from hopfleet.planner import constants
-from hopfleet.planner.census.asker import NOBODY
-from hopfleet.planner.census.view import View
 from hopfleet.planner.changes.rerouting import Rerouting
 from hopfleet.shard.notebook import gather, to_findings
 from hopfleet.shard.shard import Shard
@@ -264,7 +262,7 @@ def test_a_round_ends_though_its_routes_never_rest(tmp_path):
     for n in range(10):
         drawing.reroute(f"j{n} a{n} j{n + 1}", f"j{n} b{n} j{n + 1}", 20 + 30 * n)
     result = play(drawing.sites("j10 edge#", 2, targets=3), tmp_path)
-    assert 0 < restarts(result) <= constants.MOST_RETRACES
+    assert 0 < restarts(result) <= constants.REPAIRS
 
 
 def test_or_though_every_check_finds_a_change(tmp_path, monkeypatch):
@@ -274,7 +272,7 @@ def test_or_though_every_check_finds_a_change(tmp_path, monkeypatch):
 
     monkeypatch.setattr(Rerouting, "check", check)
     result = play(Drawing(4).sites("core edge", 1, 3, [Fate.ANSWERS]), tmp_path)
-    assert restarts(result) == constants.MOST_RETRACES
+    assert restarts(result) == 0  # the other vantages are not walked again
     assert {result.path(v, p) for v in (1, 2, 3) for p in range(3)} == {
         f"gw{v} up{v} core edge" for v in (1, 2, 3)
     }
@@ -288,7 +286,7 @@ def test_a_class_that_moves_after_its_last_trace_has_no_paths(tmp_path, monkeypa
 
     monkeypatch.setattr(Rerouting, "check", check)
     result = play(Drawing(4).sites("core edge#", 2, 3, [Fate.ANSWERS]), tmp_path)
-    assert (restarts(result), result.run.manifest.partial) == (constants.MOST_RETRACES, True)
+    assert (restarts(result), result.run.manifest.partial) == (constants.REPAIRS, True)
     assert result.score.targets.last_hops.share == 1
     assert ["?" in result.path(0, p) for p in range(6)] == [True] * 3 + [False] * 3
 
@@ -312,17 +310,3 @@ def test_a_successor_gives_a_vantage_the_paths_that_it_missed_in_a_retrace(tmp_p
     incidents = back, Incident(end_s - 2, Mishap.CRASH, "shard")
     result = play(drawing, tmp_path / "back", conditions=Conditions(incidents=incidents))
     assert (result.run.failovers, ways(result)) == (1, {"p q"})
-
-
-def test_second_looks_that_always_differ_cost_no_more_than_other_alarms(tmp_path, monkeypatch):
-    """As they can behind uneven per-packet branches that no vantage has yet seen both of."""
-
-    async def differ(view, prefix, repeat):
-        trace = view.asker.new_trace(prefix)
-        [nearer] = await view.asker.ask_of(trace, [(1, NOBODY)], "repeat", 1.0)
-        return nearer
-
-    monkeypatch.setattr(View, "find_change", differ)
-    result = play(Drawing(2).sites("core edge#", 1, targets=1, fates=[Fate.DARK]), tmp_path)
-    assert 0 < restarts(result) <= constants.MOST_ALARMS + 1
-    assert result.score.paths.accuracy.share == 1 and not result.run.manifest.partial

@@ -7,7 +7,7 @@ import pytest
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.simulator import Conditions
 from hopfleet.lab.simulator.faults import Incident, Mishap
-from hopfleet.shard import bounds
+from hopfleet.shard import credit
 from hopfleet.shard.crashes import BLOCK_CRASHES, FUTILE_CRASHES, Crashes
 from hopfleet.shard.liaison import REPEATED_ITEMS
 from hopfleet.shard.news import read_rows
@@ -70,8 +70,9 @@ def test_a_shard_that_gets_no_further_keeps_what_it_has_finished(run, plain, sha
 
 
 def test_a_target_whose_probes_are_used_up_is_not_blamed_on_the_agents(run, monkeypatch):
-    monkeypatch.setattr(bounds, "PROBES", 2)
-    monkeypatch.setattr(bounds, "PROBES_PER_VANTAGE", 0)
+    for name in "TREE_PROBES", "TREE_PROBES_PER_VANTAGE":
+        monkeypatch.setattr(credit, name, 0)
+    monkeypatch.setattr(credit, "RESERVE", 2)
     assert run("map").run.manifest.missing.targets.keys() == {"abandoned"}
 
 

@@ -128,7 +128,8 @@ class Group:
 
     async def finish(self) -> None:
         while self._open:
-            self._closed = Future()
+            if self._closed.done:
+                self._closed = Future()
             await self._closed
 
 

@@ -37,7 +37,7 @@ def blocks_of(job: Job, shard: int) -> list[Prefixes]:
     Origins are dealt out by size, so shards get a like mix, and a wrong cost matters little.
     """
     shards, asn = job.settings.shards, job.targets.asn
-    blocks = list(_blocks(job.targets))
+    blocks = list(all_blocks(job.targets))
     most = max(sum(map(cost_of, blocks)) / shards, 2 * SMALLEST_SLICE)
     origins = (block for block in blocks if asn[block[0]])
     lots = [[each] for k in origins for each in np.array_split(k, math.ceil(len(k) / most))]
@@ -74,7 +74,7 @@ def by_last_hop(last_hops: Mapping[int, Address]) -> list[list[int]]:
     return sorted(origins.values(), key=len, reverse=True)
 
 
-def _blocks(targets: Targets) -> Iterator[Prefixes]:
+def all_blocks(targets: Targets) -> Iterator[Prefixes]:
     order = np.argsort(targets.asn, kind="stable")
     for block in np.split(order, np.flatnonzero(np.diff(targets.asn[order])) + 1):
         if len(block) and targets.asn[block[0]]:

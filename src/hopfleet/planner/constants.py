@@ -130,9 +130,9 @@ OWN_TREES = 2  # pass a router that serves only its own network
 
 # Route changes
 
-# Of a prefix in a round, which must end though routes never rest. Only some may have another cause
-# than a move, since a lossy router can raise the same false alarm each time.
-MOST_RETRACES, MOST_ALARMS = 6, 2
+# Of a prefix, after its first trace. Each waits out an outage, and a round must end though routes
+# never rest. What is still in doubt then is published as such.
+REPAIRS = 3
 
 # Warm rounds
 

@@ -120,13 +120,16 @@ class Prober(Protocol):
         wait_s: float = 0.0,
     ) -> Future[Result | None]:
         """Send one probe when every router that may answer can afford it, and save its result,
-        which also goes into `flow.results`. None means blocked, past a bound, or that the agent
-        stays away.
+        which also goes into `flow.results`. None means blocked, out of credit, or that the agent
+        stays away. A loop must leave on it, or the round would not end.
 
         Probes with equal `like` tend to go astray together, so the budget learns from each where
         the next may. It is a tuple that starts with the planner's step, such as ("census", 7).
         `wait_s` asks to wait longer for the reply than round trips so far suggest.
         """
+
+    def has_credit(self, prefix: int) -> bool:
+        """Whether probes for its paths may still be sent. Those for its end have a reserve."""
 
     def sleep(self, seconds: float) -> Future[None]: ...
 

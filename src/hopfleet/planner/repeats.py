@@ -67,6 +67,18 @@ async def try_to_refute(prober: Prober, sent: Sent) -> None:
             footprint = [(result.responder, 0.6), (sent.responder, 0.3)]
 
 
+async def wavers(prober: Prober, sent: Sent, turns: int) -> bool:
+    """Whether its repeats draw replies from several routers, as behind a per-packet balancer."""
+    heard: set[Address | None] = set()
+    for _ in range(turns // WAVE):
+        footprint = [(each, 0.9) for each in heard] or [(sent.responder, 0.6)]
+        wave = (repeat(prober, sent, footprint, "wavering") for _ in range(WAVE))
+        heard.update(k.responder for k in await prober.tasks.gather(wave) if k and k.responder)
+        if len(heard) > 1:
+            return True
+    return False
+
+
 async def count_losses(
     prober: Prober, sent: Sent, reply: Result, turns: int, most: float
 ) -> int | None:

@@ -78,7 +78,6 @@ class Survey:
             previous,
             tracer.vantages,
             tracer.proving.loss,
-            self._outdate,
         )
         self._mapper = Mapper(
             tracer,
@@ -93,7 +92,7 @@ class Survey:
         tracer.proving.resume(saved["hops"])
         self._sample = Sample(tracer, job, prefixes, saved)
         self._rechecks = Rechecks(prober, saved, self._outdate)
-        self._gaps = Gaps(tracer, self._ledger, saved, self._outdate)
+        self._gaps = Gaps(tracer, self._ledger, saved, self._mend)
         self._repairs = Repairs(
             self._mapper, job, self._ledger, self._sample, self._rechecks.reopen
         )
@@ -152,6 +151,9 @@ class Survey:
     def _outdate(self, prefixes: Iterable[int], until: int | None = None) -> None:
         """By default all their results so far. A few go toward prefixes that are handed over."""
         self._repairs.trace_again(set(prefixes) - self._given, until or self._ledger.last_id)
+
+    def _mend(self, prefixes: Iterable[int]) -> None:
+        self._outdate(filter(self._repairs.has_credit, prefixes))
 
     async def _run_sample(self) -> None:
         """Not long after the census, or its silences would be the last to be asked about again."""
@@ -244,7 +246,7 @@ class Survey:
         self._mapper.census.identify(identities)
 
     def progress(self) -> Progress:
-        again = sum(count * (1 - each.progress) for each, count in self._repairs.running.items())
+        again = self._repairs.prefixes_left
         done = max(self._mapper.progress - again / max(len(self._prefixes), 1), 0)
         blind = sorted(self.census.vantages.bad)
         return Progress(len(self._prefixes), self.census.ended, done, blind, 1 + self._is_upgraded)

@@ -27,7 +27,6 @@ LANDMARK_RANK, COUNTER_RANK = -32, 1 << 30
 
 class Aliasing:
     def __init__(self, prober: Dispatcher, job: Job, random: Random, saved: Iterable[Row]) -> None:
-        self.stopped = False
         self._prober, self._random = prober, random
         self._landmarks = [n * len(job.vantages) // LANDMARKS for n in range(LANDMARKS)]
         self._has_replaced = False
@@ -54,7 +53,7 @@ class Aliasing:
 
     @property
     def idle(self) -> bool:
-        return self.stopped or (self._resolver.idle and not self._locating)
+        return self._resolver.idle and not self._locating
 
     def follow(self, advice: Advice) -> None:
         if advice.keeper != self._keeper:  # it knows no places, and tells all sightings again
@@ -115,7 +114,7 @@ class Aliasing:
 
     async def _locate(self) -> None:
         """A hub's ingresses are each seen by other vantages. Echoes give them some in common."""
-        while self._unlocated and not self.stopped:
+        while self._unlocated:
             address, landmark = self._unlocated.popleft()
             vantage = await self._vantage_of(landmark)
             echo = None
@@ -147,5 +146,4 @@ class Aliasing:
         return gauges.heat(address) * gauges.hottest_s
 
     def _emit(self, address: Address, signals: int, alias: Address | None) -> None:
-        if not self.stopped:
-            self._prober.note("aliases", address, signals, alias)
+        self._prober.note("aliases", address, signals, alias)

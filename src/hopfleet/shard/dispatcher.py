@@ -16,8 +16,8 @@ from hopfleet.core.tasks import Future, Tasks
 from hopfleet.planner.probing import AddressIds, Flow, Footprint
 from hopfleet.shard.attendance import Attendance
 from hopfleet.shard.booker import MOST_CLAIMS, Booker
-from hopfleet.shard.bounds import Bounds
 from hopfleet.shard.copies import Copies
+from hopfleet.shard.credit import Credit
 from hopfleet.shard.discovery import DISCOVERY_S, Discovery
 from hopfleet.shard.gateways import Gateways
 from hopfleet.shard.gauges import Gauges
@@ -77,7 +77,8 @@ class Dispatcher:
         )
         self.attendance = Attendance(lessor, len(job.vantages), now)
         self._meanings = Meanings(self)
-        self._bounds = Bounds(self, len(job.vantages), len(job.targets))
+        self.credit = Credit(self, job)
+        self.has_credit = self.credit.is_left
         self._held: defaultdict[int, list[Request]] = defaultdict(list)
         self._sleepers: list[tuple[float, int, Future[None]]] = []
 
@@ -105,7 +106,7 @@ class Dispatcher:
         request.flow, request.hop_limit, request.wait_s = flow, hop_limit, wait_s
         request.footprint, request.step = tuple(footprint), like[0]
         request.streams, request.flags = self._outlook.sort(flow, hop_limit, footprint, like)
-        if not self._bounds.admit(flow, hop_limit):
+        if not (0 < hop_limit <= MAX_HOP_LIMIT and self.credit.admits(flow, request.step)):
             self.lessor.counters["out_of_bounds"] += 1
             self.tasks.resolve(request, None)
         elif self._is_barred(flow):
@@ -205,6 +206,7 @@ class Dispatcher:
                 self._take(request, result)
                 if flow.purpose is not None:
                     hops.add(vantage, flow.prefix, flow.purpose, result, request.step)
+                    self.credit.spend(flow.prefix, request.step, result)
             elif not result.live:
                 # Leased by an earlier owner, or given up on. The agent will be told it is saved.
                 hops.add(vantage, NO_PREFIX, Purpose.MAP, result)

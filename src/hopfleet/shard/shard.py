@@ -46,7 +46,6 @@ MOST_UNSAVED = 500_000  # findings; probing waits when the store cannot keep up
 GATHER_S = 2.0  # without a further agent, after which the plan starts with those that came
 DESERTED_S = 300.0  # without any, and not counting a pause
 LINGER_S = 0.5  # between a finished shard's looks for agents that have returned
-ALIAS_GRACE_S = 30.0  # for which the resolver may outlast the plans
 REPEATED_BATCHES = 2  # whose news an earlier owner may not have passed on
 RATE_WINDOW_S = 2.0
 
@@ -95,7 +94,6 @@ class Shard:
         self._saving: dict[str, list[Row]] | None = None
         self._taken_at = self._noted_at = now  # the last batch, and the one before it
         self._counted: deque[tuple[float, int]] = deque()  # times, and the probes until then
-        self._heard_all_at = math.inf
         self._ticked_at, self._was_busy = now - self._ahead_s, False
         self._may_probe = False
         self._live = LiveTurns(prober, has_round=len(job.targets) > 0)
@@ -104,6 +102,7 @@ class Shard:
         prober.replay = Replay(job, tables, now) if prober.sent else None
         prober.subscribe(lambda batch: prober.replay.follow(batch) if prober.replay else None)
         prober.gauges.restore(tables["hops"])
+        prober.credit.restore(tables["hops"])
         mapped = vantages_of(Map(previous, lazy=True), job) if previous and job.targets else ()
         prober.attendance.expect(tables["hops"]["vantage"].unique().to_pylist(), mapped)
         prober.attendance.excuse(job.departed)
@@ -155,8 +154,6 @@ class Shard:
         self._ticked_at, self._was_busy = now, self.busy
         has_probes = self._may_probe and self.prober.waiting > 0
         self._lessor.note_need(has_probes or not self._index, now + self._ahead_s)
-        if self._aliasing and now > self._heard_all_at + ALIAS_GRACE_S:
-            self._aliasing.stopped = True
 
     @property
     def busy(self) -> bool:
@@ -201,10 +198,8 @@ class Shard:
 
     def follow(self, advice: Advice, now: float) -> None:
         self._liaison.follow(advice)
-        if self._aliasing and not self._aliasing.stopped:
+        if self._aliasing:
             self._aliasing.follow(advice)
-        if self._liaison.has_heard_all:
-            self._heard_all_at = min(self._heard_all_at, now)
 
     @property
     def _is_saved(self) -> bool:

@@ -28,6 +28,7 @@ from hopfleet.shard.shard import Shard
 
 ROUND_LIMIT_S = 6 * 3600.0
 STEP_S = 0.1
+LONGEST_IDLE_S = 400.0  # no step sleeps for as long
 QUIET = Conditions()
 
 
@@ -92,9 +93,10 @@ def simulate(
     with _rare_collections():
         fleet = Fleet(world, job, round, previous_map, make_shard, make_keeper)
         Stage(fleet, partial(AgentProcess, fleet, routers=routers, receipts=receipts))
-        progress_at = progress_every_s
+        progress_at, spending = progress_every_s, _Spending(fleet)
         while fleet.unfinished and world.now < limit_s:
             world.run_until(world.now + STEP_S)
+            spending.check()
             if progress and world.now >= progress_at:
                 progress_at += progress_every_s
                 progress(world.now, _statuses(fleet))
@@ -118,6 +120,21 @@ def simulate(
         keeper=fleet.keeper.holder.keeper,
         before=before,
     )
+
+
+class _Spending:
+    """Credit is finite, so a round ends if it keeps sending. It may wait for slots or agents."""
+
+    def __init__(self, fleet: Fleet) -> None:
+        self._fleet, self._sent, self._since = fleet, 0, 0.0
+
+    def check(self) -> None:
+        now, probers = self._fleet.world.now, [k.holder.shard.prober for k in self._fleet.shards]
+        sent = sum(each.sent for each in probers)
+        waits = (k.waiting or k.attendance.is_outage or not k.lessor.alive for k in probers)
+        if sent != self._sent or any(waits):
+            self._sent, self._since = sent, now
+        assert now < self._since + LONGEST_IDLE_S, "a loop neither spends credit nor leaves"
 
 
 class Stage:

@@ -3,7 +3,7 @@
 import itertools
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Hashable, Mapping, Sequence
+from collections.abc import Hashable, Mapping, Sequence
 from dataclasses import dataclass, field
 from random import Random
 
@@ -39,7 +39,7 @@ class Context:
     vantages: Vantages
     proofs_loss: Loss | None = None
     last: LastMap | None = None
-    alarm: Callable[[list[int], int], None] | None = None  # outdates, but only so often
+    has_changed: bool = False  # some route, by a second look
     identities: dict[Address, Address] = field(default_factory=dict)
     lossy_after: set[Address] = field(default_factory=set)  # silence past these has misled
     usual_start: float = constants.FIRST_GUESS

@@ -39,13 +39,10 @@ class Census:
         previous: Path | None,
         vantages: Vantages | None = None,
         proofs_loss: Loss | None = None,
-        alarm: Callable[[list[int], int], None] | None = None,
     ) -> None:
         self.vantages = vantages or Vantages(prober, len(job.vantages), random)
         self.last = LastMap(previous, job) if previous else None
-        self._context = Context(
-            prober, job, flows, random, self.vantages, proofs_loss, self.last, alarm
-        )
+        self._context = Context(prober, job, flows, random, self.vantages, proofs_loss, self.last)
         self._descents = Descents(self._context)
         self.lossy_after, self.router = self._context.lossy_after, self._context.router
         self.second_ends = self._context.second_ends

@@ -7,7 +7,7 @@ from dataclasses import replace
 from typing import Protocol
 
 from hopfleet.core.addresses import Address
-from hopfleet.core.findings import Ending
+from hopfleet.core.findings import Ending, Purpose
 from hopfleet.core.probes import Result
 from hopfleet.core.tasks import Group, Turnstile
 from hopfleet.planner import constants
@@ -16,6 +16,7 @@ from hopfleet.planner.census.opinions import Opinion
 from hopfleet.planner.census.repeat import Repeat
 from hopfleet.planner.census.views import Views
 from hopfleet.planner.probing import Unsent
+from hopfleet.planner.repeats import RARE_WAY_TURNS, Sent, wavers
 from hopfleet.topology import outages
 from hopfleet.topology.ends import End
 
@@ -102,7 +103,7 @@ class SecondLooks:
             await (self._block.look_past if holds else self._block.trace)(prefix)
         self._window.leave()
         if view and change and not view.is_random:
-            self._outdate(prefix, repeat, change)
+            await self._outdate(prefix, vantage, repeat, change)
         if self.young.get(prefix) is repeat:
             self._lasted[prefix] = self.young.pop(prefix)
             repeat.since = None
@@ -118,8 +119,8 @@ class SecondLooks:
             self._spared[address].append(prefix)
         return is_spared
 
-    def _outdate(self, prefix: int, repeat: Repeat, change: Result) -> None:
-        """Void the prefix's results up to the change, unless a limit can explain that."""
+    async def _outdate(self, prefix: int, vantage: int, repeat: Repeat, change: Result) -> None:
+        """Void the prefix's results up to the change, unless a limit or a balancer explains it."""
         if change.responder is None:
             now = self.young.get(prefix) or self._context.ends.get(prefix)
             if (
@@ -130,8 +131,12 @@ class SecondLooks:
                 return
             if repeat.is_refusal and self._are_alike(replace(repeat, ending=Ending.DARK), now):
                 return  # it may have been lost; `Refusals` asks once the router is at rest
-        if repeat.is_silence and change.responder and self._context.alarm:
-            # A per-packet balancer can do that each time. A true move fails the tree's check too.
-            self._context.alarm([prefix], change.id)
-        else:
-            self._prober.note("outdated", prefix, change.id)
+        elif repeat.is_silence:
+            probe = vantage, prefix, Purpose.SAMPLE, change.method, change.target, change.flow
+            sent = Sent(*probe, change.hop_limit, change.responder, change.time, 0.0)
+            # Once some route has changed, that is likelier than a rare branch.
+            turns = constants.PROOF_TURNS if self._context.has_changed else RARE_WAY_TURNS
+            if await wavers(self._prober, sent, turns):
+                return
+            self._context.has_changed = True
+        self._prober.note("outdated", prefix, change.id)

@@ -40,7 +40,8 @@ class _Silence(NamedTuple):
 
 
 class Gaps:
-    """`outdate` hears of the prefixes to trace again."""
+    """`outdate` hears of the prefixes to trace again. Where none can be, the saved `gaps` row makes
+    those hops unknown."""
 
     def __init__(
         self,
@@ -51,7 +52,7 @@ class Gaps:
     ) -> None:
         self._tracer, self._prober = tracer, tracer.prober
         self._ledger, self._outdate = ledger, outdate
-        self._lasted, self._fallen = tracer.proving.lasted, set[Gap]()
+        self._lasted, self._fallen = tracer.proving.lasted, tracer.proving.fallen
         self.awaited: set[Gap] = set()  # some shard may still find them untrue
         self._has_news = False
         self.checks = Group(tracer.tasks)

@@ -1,5 +1,6 @@
 """What a shard has concluded so far, read back from its batches, and what rests on what."""
 
+import math
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Sequence
 from typing import Any, NamedTuple
@@ -40,7 +41,11 @@ class Ledger:
         self.last_id = 0  # of any result
         self.outdated: dict[int, int] = {}  # and not traced again since, up to each one's id
         self.times_retraced: Counter[int] = Counter()
-        self.searched: list[int] = []  # the keys of this shard's own searches
+        self.times_rerouted: Counter[int] = Counter()
+        self._rerouted: dict[int, int] = {}
+        # The keys of this shard's own searches, after the last result until they were done.
+        self._searched: list[tuple[float, list[int]]] = []
+        self._last_time = math.nan
         self._retraced: dict[int, int] = {}
         self._shown: dict[Address | None, Address | None] = {}  # by stand-in
         self._tasks = tasks
@@ -50,17 +55,22 @@ class Ledger:
         self._loose: dict[str, list[pa.Table]] = {name: [] for name in TABLES}
         self._next: Future[None] = Future()
         self.read(saved)
+        self._searched = [(math.nan, keys) for _, keys in self._searched]
 
     def read(self, batch: Findings) -> None:
         if hops := batch.get("hops"):
             self.last_id = max(self.last_id, pc.max(hops["id"]).as_py())
+            self._last_time = pc.max(hops["time"]).as_py() or math.nan
         if members := batch.get("members"):
             self._trees[to_numpy(members["prefix"])] = to_numpy(members["tree"])
         if trees := batch.get("trees"):
             self._bases[to_numpy(trees["tree"])] = pc.coalesce(trees["base"], trees["tree"])
             self.is_written[to_numpy(trees["tree"])] = True
         if searched := batch.get("searched"):
-            self.searched += pc.list_flatten(searched["keys"]).to_pylist()
+            self._searched.append((self._last_time, pc.list_flatten(searched["keys"]).to_pylist()))
+        for prefix, _, id in rows_of(batch.get("rerouted")):
+            self.times_rerouted[prefix] += id > self._rerouted.get(prefix, -1)
+            self._rerouted[prefix] = id
         for prefix, id in rows_of(batch.get("retraced")):
             self.times_retraced[prefix] += id > self._retraced.get(prefix, -1)
             self._retraced[prefix] = id
@@ -81,6 +91,10 @@ class Ledger:
     def updated(self) -> Future[None]:
         """Once it has all that has been noted until now."""
         return self._next
+
+    def searched_since(self, time: float) -> list[int]:
+        """The keys of the searches that may have ended after it."""
+        return [key for ended, keys in self._searched if not ended < time for key in keys]
 
     def where(self, name: str, column: str, values: Iterable[object] | pa.Array) -> pa.Table:
         table = pa.concat_tables(self._joined[name] + self._loose[name])

@@ -75,6 +75,15 @@ class Rerouting:
         for each in by_class.items():
             self.work.start(check(*each))
 
+    def sample(self, trees: Iterable[int]) -> Array:
+        """Of these trees' answers, for `holds`."""
+        rows = np.concatenate([np.zeros(0, ANSWER), *map(self._answers.of, trees)])
+        return self._draw(_firsts(rows, "responder"), DRAWN)
+
+    async def holds(self, rows: Array) -> bool:
+        """Whether nothing suggests that a route has left those routers."""
+        return await self._first_moved(rows, is_sure=False) is None
+
     async def find_displaced(self, identities: Mapping[Address, Address]) -> list[int]:
         """A router's links are lent from tree to tree. So one that has been silent since another
         first answered is asked whether it is still there. Once any route has changed, so is each
@@ -144,7 +153,7 @@ class Rerouting:
         if not self._repairer.awaits(tree):  # after which it is checked anyway
             self.work.start(examine())
 
-    async def _first_moved(self, rows: Array) -> Array | None:
+    async def _first_moved(self, rows: Array, *, is_sure: bool = True) -> Array | None:
         """They go 1, 2, 4, since after a change they may all land on one router."""
         answers, departures = self._answers, self._departures
         rows = rows[np.isin(rows["vantage"], self._prober.alive)]
@@ -153,7 +162,7 @@ class Rerouting:
             for row, result in enumerate(await self._tasks.gather(map(departures.find, probes))):
                 if not result:
                     answers.hear(int(wave["responder"][row]), began)
-                elif await departures.has_left(probes[row], result):
+                elif not is_sure or await departures.has_left(probes[row], result):
                     return wave[row : row + 1]
         return None
 

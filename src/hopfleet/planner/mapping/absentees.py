@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import chain, product
@@ -86,21 +86,26 @@ class Absentees:
         }
         self._add(_Lack(absent, leads, members))
 
-    def hand_over(self, classes: dict[int, set[int]], to: "Absentees", without: set[int]) -> None:
-        """Those classes now lack these vantages too. Other prefixes are traced again."""
+    def hand_over(self, classes: dict[int, set[int]], without: set[int]) -> list[_Lack]:
+        """Those classes now lack these vantages too, and are for another to `adopt`. Other
+        prefixes are traced again."""
         for lack in {k for prefix in without if (k := self._classes.pop(prefix, None))}:
             lack.leads[1:] = [lead for lead in lack.leads[1:] if lead.prefix not in without]
             lack.members = {k: tree for k, tree in lack.members.items() if k.prefix not in without}
-        lacks, self._lacks = self._lacks, []
+        lacks, self._lacks, handed = self._lacks, [], []
         for lack in lacks:
             if vantages := classes.get(name := lack.leads[0].prefix):
                 lack.vantages |= vantages
-                to._add(lack)
+                handed.append(lack)
             elif name not in without:
                 self._lacks.append(lack)
+        return handed
 
-    def adopt(self, other: "Absentees") -> None:
-        for lack in other._lacks:
+    def __iter__(self) -> Iterator[_Lack]:
+        return iter(self._lacks)
+
+    def adopt(self, lacks: Iterable[_Lack]) -> None:
+        for lack in lacks:
             self._add(lack)
 
     def _add(self, lack: _Lack) -> None:

@@ -26,7 +26,8 @@ from hopfleet.planner.tracing.tracer import Stage, Tracer
 
 class Mapper:
     """Of so many `targets`. Those that are `placed` keep their trees. If it `replaces` others,
-    their rows are taken back. `outdate` hears of the prefixes whose trees rest on a former end."""
+    their rows are taken back. `outdate` hears of the prefixes whose trees rest on a former end.
+    Mappers with one graph have one `spanning`."""
 
     def __init__(
         self,
@@ -38,9 +39,11 @@ class Mapper:
         placed: Mapping[int, Address] = {},
         *,
         replaces: bool,
+        spanning: Spanning | None = None,
     ) -> None:
         self.tracer, self.census, self.outdate = tracer, census, outdate
-        self._crew = crew = Crew(tracer, census, Spanning(tracer), Spines(tracer), placed, outdate)
+        self.spanning = spanning.of(tracer) if spanning else Spanning(tracer)
+        self._crew = crew = Crew(tracer, census, self.spanning, Spines(tracer), placed, outdate)
         self.leads = crew.leads
         self.absentees = Absentees(tracer, crew.spanning, crew.spines, saved, outdate)
         self._targets, self._replaces = targets, replaces

@@ -3,6 +3,7 @@
 import zlib
 from collections.abc import Callable
 from contextlib import suppress
+from copy import copy
 
 from hopfleet.core.probes import MAX_FLOW
 from hopfleet.core.tasks import Future, Group, Turnstile, Work
@@ -27,6 +28,12 @@ class Spanning:
         self._walks = Turnstile(
             tracer.tasks, max(len(tracer.graph.vantages), constants.FIRST_WALKS)
         )
+
+    def of(self, tracer: Tracer) -> "Spanning":
+        """For another tracer with the same graph."""
+        other = copy(self)
+        other._tracer, other.blind = tracer, set()
+        return other
 
     async def span(
         self, tree: Tree, vantages: list[int], mostly: Future[None] | None = None

@@ -1,5 +1,6 @@
 """The extra probes that let `topology` accept or doubt a pair of hops."""
 
+import math
 from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from copy import copy
@@ -33,6 +34,8 @@ TIGHT_SHARE = 0.05  # where a reply takes tens of times as long as the other end
 FIRST_REPEATS = 3  # at each end of a suspect pair, at which most impostors fall
 WAVES, WIDEST_WAVE = 7, 96  # enough where a third of the replies are lost
 LEAST_OVERLAP = 0.1  # of packets that seem to meet both ends; no proof of fewer would end in time
+# Of the repeats at each end. From here on a proof takes more than its waves: thousands at a half.
+HEAVY_LOSS, LEAST_ASKED = 0.38, 6
 MOVED_WAVES = 1, 3, 8, 20  # all miss a branch with a fifth of the packets once in 1,000
 KEPT_ENDS = 10_000  # a flow finds its next link soon or never
 
@@ -119,6 +122,16 @@ def _is_hopeless(near: _End, far: _End) -> bool:
     return near.answered / near.asked + far.answered / far.asked - 1 < LEAST_OVERLAP
 
 
+def _is_lossy(near: _End, far: _End, *, is_expected: bool) -> bool:
+    """Whether the way to both loses too much. One end alone may be a drained bucket's."""
+    if min(near.asked, far.asked) < LEAST_ASKED:
+        return False
+    asked, lost = near.asked + far.asked, near.unanswered + far.unanswered
+    by_chance = 0 if is_expected else math.sqrt(asked) / 2
+    is_shared = all(end.unanswered > HEAVY_LOSS / 2 * end.asked for end in (near, far))
+    return is_shared and lost > HEAVY_LOSS * asked + by_chance
+
+
 @cache
 def _repeats(
     spared: tuple[int, int], willing: tuple[int, int], share: float, needed: int
@@ -143,7 +156,11 @@ class Proving:
     def __init__(self, prober: Prober, inventory: Iterable[Router] = ()) -> None:
         self.proven: set[Pair] = set()
         self.doubted: set[Pair] = set()  # seen by a flow that takes several paths, and not proven
+        self.unheard: set[Pair] = set()  # not proven, as too many replies were lost on the way
+        self._lossy_from: set[tuple[int, Address]] = set()  # their ends, with the vantage
+        self._lossy_vantages: set[int] = set()
         self.lasted: set[Gap] = set()  # gaps that some flow has met again after an outage's time
+        self.fallen: set[Gap] = set()  # and those that were gone by then
         self.links: Links[Address] = Links()  # the proven pairs without a gap
         self.wavering: set[Address] = set()  # the ends of pairs that were ever doubted
         self.unsteady: set[int] = set()  # vantages that have seen an end waver
@@ -202,17 +219,17 @@ class Proving:
     def note_silences(self, flow: Flow, hops: range) -> None:
         """Have those that begin at these hops asked again, an outage later."""
         for gap, run in _gaps_in(flow, hops):
-            self._note_silence(gap, flow, run)
+            self._note_silence(gap, flow, run, self._prober.now)
 
     async def bear_out(self, flow: Flow, hops: range) -> bool:
         """Whether the silent ones of these hops stay so, where others have no identity and so
         end no link. Any answer is added to the flow's, and the builder judges the rest."""
-        prober, again = self._prober, flow.again()
+        prober, again, since = self._prober, flow.again(), self._prober.now
         silent = [hop for hop in hops if not flow.results[hop].responder]
         gaps = [each for each in _gaps_in(flow, hops) if each[0] not in self.lasted]
         for gap, _ in gaps:
             prober.note("gaps", *gap, None)
-        for _ in range(rules.silences_needed(suspect=True)):
+        for _ in range(rules.silences_needed(suspect=True) * (1 + self.is_lossy(flow.vantage))):
             pause = prober.sleep(constants.REFILL_S / 2)
             asked = [
                 prober.probe(again, hop, [(None, 0.9)], ("prove", "silence"), constants.REFILL_S)
@@ -229,7 +246,7 @@ class Proving:
                 if not result or result.responder:
                     break
         for gap, run in gaps:
-            self._note_silence(gap, flow, run)
+            self._note_silence(gap, flow, run, since)
         return True
 
     def follow(self, rows: Sequence[Row]) -> None:
@@ -276,6 +293,10 @@ class Proving:
         """Wait for the proofs that new suspicions have reopened."""
         await self._reviews.finish()
 
+    def is_lossy(self, vantage: int) -> bool:
+        """Whether some way from it loses so much that a few silences say nothing."""
+        return vantage in self._lossy_vantages
+
     def has_way_in(self, address: Address) -> bool:
         """Whether a proven link leads to it."""
         return address in self._nearest
@@ -300,6 +321,8 @@ class Proving:
             if pair[2] and pair not in self.doubted:
                 return True  # its silence may be one branch's, and another answer there
             self._doubt(pair, flow, near_hop)
+            return False
+        if pair in self.unheard and {(vantage, pair[0]), (vantage, pair[1])} <= self._lossy_from:
             return False
         if pair not in self._failures:
             return True
@@ -345,7 +368,7 @@ class Proving:
 
     async def _settle(self, pair: Pair, sighting: _Sighting, results: dict[int, Result]) -> bool:
         near, far, _ = pair
-        vantage = sighting.flow.vantage
+        vantage, since = sighting.flow.vantage, self._prober.now
         # What follows branches of unequal length wavers too, however far on.
         tainted = any((vantage, each.responder) in self.wavering_from for each in results.values())
         if is_young := sighting.silent_hops and pair not in self.lasted:
@@ -356,7 +379,7 @@ class Proving:
             return False
         holds = await self._ends_repeat(pair, sighting, results, tainted)
         if is_young and (holds or pair in self.doubted):
-            self._note_silence(pair, sighting.flow, sighting.silent_hops)
+            self._note_silence(pair, sighting.flow, sighting.silent_hops, since)
         if not holds:
             return False
         if pair not in self.proven:
@@ -394,7 +417,7 @@ class Proving:
         asked = ask(1, constants.LATE_REPLY_S)
         await self._prober.sleep(constants.REFILL_S)
         if not any(each.done and each.value and each.value.responder for each in asked):
-            asked += ask(more - 1, 0.0)
+            asked += ask(more * (1 + self.is_lossy(sighting.flow.vantage)) - 1, 0.0)
         got = [await future for future in asked]
         heard = {result.hop_limit: result for result in got if result and result.responder}
         results.update(heard)
@@ -402,9 +425,10 @@ class Proving:
             self._lossy_after[pair[0]] = router
         return not heard and None not in got
 
-    def _note_silence(self, gap: Gap, flow: Flow, hops: range) -> None:
+    def _note_silence(self, gap: Gap, flow: Flow, hops: range, since: float) -> None:
+        """Its wait for an outage to pass counts from when it was met, however long its proof."""
         name = flow.vantage, flow.prefix, flow.purpose, flow.target, flow.number
-        self._prober.note("silences", *gap, *name, list(hops), self._prober.now)
+        self._prober.note("silences", *gap, *name, list(hops), since)
 
     async def _outlasts_limit(
         self, pair: Pair, sighting: _Sighting, results: dict[int, Result]
@@ -455,6 +479,12 @@ class Proving:
                 self._lossy_before[far.address] = near.address
             if rules.is_patchy(far.unanswered) and not pair[2]:
                 self._lossy_after[near.address] = far.address
+            views = {(flow.vantage, each) for each in pair[:2]}
+            if _is_lossy(near, far, is_expected=not views.isdisjoint(self._lossy_from)):
+                self.unheard.add(pair)
+                self._lossy_from |= views
+                self._lossy_vantages.add(flow.vantage)
+                break
             if wave and (near.answered + far.answered == answered or _is_hopeless(near, far)):
                 break
             tainted |= rules.is_patchy(near.unanswered + far.unanswered)
@@ -537,6 +567,7 @@ class Proving:
     def _add_proven(self, pair: Pair) -> None:
         self.proven.add(pair)
         self.doubted.discard(pair)
+        self.unheard.discard(pair)
         near, far, gap = pair
         self._into.setdefault(far, {})[pair] = None
         if far not in self._nearest or gap < self._nearest[far][0]:

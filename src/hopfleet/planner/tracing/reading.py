@@ -108,6 +108,7 @@ class Reading:
         is_doubtful = has_gap or (
             is_short and hop > 0 and not (reply_sources_goal or tree.loops or nameless)
         )
+        is_lossy |= is_doubtful and self._tracer.proving.is_lossy(flow.vantage)
         tries = constants.MOST_TRIES if is_lossy else 2 * constants.PROBE_TRIES * is_doubtful
         if goal and not await self._stays_silent(at, hop + 1, goal, tries):
             return False

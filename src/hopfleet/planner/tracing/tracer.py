@@ -1,6 +1,7 @@
 """What all of a shard's traces share: the graph, the price on heat, and the work already done."""
 
 from collections.abc import Hashable, Iterable
+from copy import copy
 from enum import IntEnum
 from random import Random
 from typing import NamedTuple
@@ -73,6 +74,12 @@ class Tracer:
         self._rate = job.settings.share * job.settings.budget.rate
         self._dear: set[Node] = set()
         self._priced_at = prober.now
+
+    def with_same_graph(self) -> "Tracer":
+        """One whose own work can be waited for."""
+        other = copy(self)
+        other.pairings, other.leads, other.silences = Group(self.tasks), {}, {}
+        return other
 
     def rank(self, destination: Destination, stage: Stage) -> int:
         """A search yields to the spanning of only so many later blocks, or trees would pile up."""

@@ -83,10 +83,17 @@ class Walk:
         return holds
 
     def _will_do(self, leg: _Leg, insist: bool) -> bool:
-        """Behind a per-packet balancer nothing can be proved, and a doubted link beats none."""
-        pair = leg.near.address, leg.far.address, len(leg.between)
+        """Behind a per-packet balancer nothing can be proved, and a doubted link beats none.
+        Behind heavy loss, another flow would only pay as much to find the same."""
+        pair, proving = (leg.near.address, leg.far.address, len(leg.between)), self._tracer.proving
+        if (
+            pair in proving.unheard
+            and not leg.between
+            and self._flow.vantage not in proving.unsteady
+        ):
+            return True
         is_needed = insist or not leg.far.before or not leg.near.after
-        return is_needed and (insist or pair in self._tracer.proving.doubted)
+        return is_needed and (insist or pair in proving.doubted)
 
     async def _follow(self, at: Interface, hop: int) -> list[_Leg] | None:
         tree = self._tree
@@ -130,7 +137,7 @@ class Walk:
                 await self._ask(Advice([], free, footprint), hop, free, last)
             elif (advice := self._advise(head, free, last)).hop:
                 await self._ask(advice, hop, free, last)
-            elif self._passes_recurring(advice.path):
+            elif self._is_refuted(advice.path):
                 await self._ask(Advice([], free), hop, free, last)
             elif not last:
                 return legs + _inferred_legs(advice.path, Evidence.GUESSED)
@@ -167,12 +174,19 @@ class Walk:
             tree.goal = None
         return any(each.address in recurring.addresses for each in (at, *[k.near for k in legs]))
 
-    def _passes_recurring(self, path: list[Step]) -> bool:
-        """The graph keeps the links that such an address had before it was found out."""
+    def _is_refuted(self, path: list[Step]) -> bool:
+        """The graph keeps the gaps that have fallen, and the links that a recurring address had
+        before it was found out."""
         recurring = self._tracer.recurring.addresses
+        if any(self._has_fallen(k) for at in path if at.arc for k in at.arc.links[:1]):
+            return True
         return bool(recurring) and any(
             k.address in recurring for at in path for k in at.node.interfaces
         )
+
+    def _has_fallen(self, link: Link) -> bool:
+        fallen = link.between and self._tracer.proving.fallen
+        return bool(fallen and (link.near.address, link.far.address, len(link.between)) in fallen)
 
     def _mends(self, at: Interface) -> bool:
         """Whether to go on along the tree, since its way on was seen from behind a per-packet
@@ -243,11 +257,14 @@ class Walk:
         mends = (
             self._is_mending and (near.address, far.address, len(between)) in tracer.proving.doubted
         )
-        if hop and not any(between) and (mends or not _equivalent(near, far, between)):
+        same = _equivalent(near, far, between)
+        mends |= same is not None and self._has_fallen(same)
+        is_unheard = (near.address, far.address, len(between)) in tracer.proving.unheard
+        if hop and not any(between) and (mends or is_unheard or not same):
             # Walks of any rank may come to wait for it.
             work = tracer.proving.prove(replace(self._flow, rank=0), hop, far_hop)
             proof = tracer.tasks.spawn(work)
-            if not mends and (known := _paired(near, far, between)):
+            if not mends and (known := same or _paired(near, far, between)):
                 tracer.pairings.start(self._pair(near, far, between, proof))
                 near, proof = known.near, None
         return _Leg(
