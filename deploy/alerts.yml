@@ -60,6 +60,16 @@ groups:
         for: 5m
         annotations:
           summary: "{{ $labels.router }} drops replies within its budget. Lower its rate in the inventory."
+      - alert: HopfleetRouterDropsReplies
+        # The running round's count, or the latest map's, which stands until the next.
+        expr: max by (router) (hopfleet_router_dropping == 1 or hopfleet_map_router_dropping == 1)
+        for: 5m
+        annotations:
+          summary: "{{ $labels.router }} leaves over a tenth of the probes unanswered. `hopfleet loads` has the counts. Lower its rate in the inventory."
+      - alert: HopfleetRouterWasOverrun
+        expr: max by (router) (hopfleet_map_router_overrun) == 1
+        annotations:
+          summary: "The last round asked more of {{ $labels.router }} in one second than its rate allows."
       - alert: HopfleetIsNotMonitoring
         # Remove this one if `monitor` is off.
         expr: min(hopfleet_monitor_silent_seconds) > 60 and on () max(hopfleet_map_version) > 0

@@ -256,6 +256,11 @@ class Client:
     ) -> answers.Unfinished:
         return self._list(answers.Unfinished, version, "/unfinished", limit, offset, reason=reason)
 
+    def loads(
+        self, limit: int = 100, offset: int = 0, match: str = "", version: Version = None
+    ) -> answers.Loads:
+        return self._list(answers.Loads, version, "/loads", limit, offset, match=match)
+
     def unseen(self, version: Version = None) -> list[answers.UnseenRouter]:
         return self._ask(list[answers.UnseenRouter], version, "/unseen")
 

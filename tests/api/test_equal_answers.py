@@ -70,6 +70,7 @@ def test_a_fleet_answers_each_command_as_its_directory_does(url, maps):
         ["as", border.a],
         ["watched"],
         ["unfinished"],
+        ["loads"],
         ["unseen"],
     ):
         for form in [], ["--json"]:

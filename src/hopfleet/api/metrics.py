@@ -60,6 +60,16 @@ def _map(map_: Manifest) -> Iterator[Metric]:
     if map_.estimate:
         accuracy = map_.estimate.path_accuracy.value
         yield _gauge("map_path_accuracy_ratio", "Its own estimate of right paths.", accuracy)
+    for field, name, meaning in (
+        ("asked", "asked", "Errors that its round asked of a router that was busy, or dropped."),
+        ("answered", "answered", "Those that came back."),
+        ("peak_per_s", "peak_per_second", "The most that it was asked in any second."),
+        ("dropping", "dropping", "Whether it left a tenth unanswered."),
+        ("overrun", "overrun", "Whether that peak exceeds its configured rate."),
+    ):
+        values = {load.router: getattr(load, field) for load in map_.loads}
+        known = {router: value for router, value in values.items() if value is not None}
+        yield _family(f"map_router_{name}", meaning, "router", known)
 
 
 def _events(seen: Monitoring) -> Iterator[Metric]:
@@ -138,6 +148,9 @@ def _routers(round_: RoundStatus) -> Iterator[Metric]:
         ("router_replies_per_second", "replies_per_s", "A hot router's load."),
         ("router_budget_per_second", "rate", "Its budget."),
         ("router_waiting_probes", "waiting", "Probes deferred for it."),
+        ("router_asked", "asked", "Errors that it has been asked for in this round."),
+        ("router_answered", "replies", "Those that came back."),
+        ("router_dropping", "is_dropping", "Whether it has left a tenth unanswered."),
         ("router_backed_off", "backed_off", "Whether it seems tighter than configured."),
     ):
         values = {router: getattr(load, field) for router, load in routers.items()}

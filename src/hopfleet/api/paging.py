@@ -44,4 +44,6 @@ def _lists(answer: object) -> list[list[Any]]:
             return [answer.paths]
         case answers.Unfinished():
             return [answer.targets]
+        case answers.Loads():
+            return [answer.routers]
     raise TypeError(f"{type(answer).__name__} has no pages")

@@ -31,6 +31,7 @@ from hopfleet.maps.answers import (
     DetailedRoute,
     Diff,
     Drain,
+    Loads,
     Neighbourhood,
     Overview,
     PairChanges,
@@ -49,6 +50,7 @@ from hopfleet.maps.diff import diff, pair_changes
 from hopfleet.maps.explain import detailed_route
 from hopfleet.maps.inference.engine import Pairs
 from hopfleet.maps.listing import matching_names, matching_prefixes
+from hopfleet.maps.loads import loads as router_loads
 from hopfleet.maps.manifest import Manifest
 from hopfleet.maps.overview import overview
 from hopfleet.maps.reader import Map
@@ -326,6 +328,12 @@ async def unfinished(
 ) -> Unfinished:
     """The targets that were not traced, and why."""
     return await call.ask(questions.unfinished, reason or None, limit, offset, match)
+
+
+@route(f"{_MAP}/loads")
+async def loads(call: Call, match: Match = "", limit: Limit = 100, offset: Offset = 0) -> Loads:
+    """How many errors each router was asked for, and how many it gave."""
+    return await call.ask(router_loads, limit, offset, match)
 
 
 @route(f"{_MAP}/unseen")

@@ -374,6 +374,20 @@ def unfinished(
 
 @app.command()
 @with_source
+def loads(
+    source: Source,
+    match: Annotated[str, typer.Argument(metavar="[ROUTER]", help="Or a part of its name.")] = "",
+    limit: Limit = 100,
+    as_json: AsJson = False,
+) -> None:
+    """List how many errors each router was asked for, and how many it gave."""
+    from hopfleet.maps import loads, render
+
+    show([source.ask(loads.loads, limit, 0, match, lazy=True)], as_json, render.loads)
+
+
+@app.command()
+@with_source
 def unseen(source: Source, as_json: AsJson = False) -> None:
     """List the inventory's routers that no probe met."""
     from hopfleet.maps import questions, render
@@ -403,7 +417,15 @@ def export(
         ),
     ],
     table: Annotated[
-        Literal["links", "doubtful_links", "uncertain_links", "interfaces", "destinations", "hops"]
+        Literal[
+            "links",
+            "doubtful_links",
+            "uncertain_links",
+            "interfaces",
+            "destinations",
+            "hops",
+            "loads",
+        ]
         | None,
         typer.Option(help="Which table csv writes.", show_default="links"),
     ] = None,

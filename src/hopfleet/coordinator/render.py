@@ -6,7 +6,7 @@ from datetime import datetime, timedelta
 
 from hopfleet.core.reports import RouterLoad
 from hopfleet.core.status import FleetStatus, Forecast, ReplicaStatus, RoundStatus, WorkerStatus
-from hopfleet.maps.render import table
+from hopfleet.maps.render import load_lines, table
 
 MAX_ROWS = 10
 ROUGH_GROWTH = 3
@@ -47,27 +47,34 @@ def status(fleet: FleetStatus) -> Iterator[str]:
         yield from table(map(_worker, fleet.workers))
     if fleet.round and fleet.round.hottest:
         yield f"\nhottest routers; the fleet may use {fleet.share:.0%} of each budget"
-        yield from routers(fleet.round.hottest[:MAX_ROWS], fleet.time)
+        dropping = [load for load in fleet.round.hottest[MAX_ROWS:] if load.is_dropping]
+        yield from routers(fleet.round.hottest[:MAX_ROWS] + dropping[:MAX_ROWS], fleet.time)
+    elif fleet.map_loads:
+        yield f"\nrouters in map {fleet.version}; `hopfleet loads` lists all"
+        yield from load_lines(fleet.map_loads[:MAX_ROWS])
 
 
 def routers(loads: Sequence[RouterLoad], now: float) -> Iterator[str]:
-    header = "identity", "name", "interfaces", "replies", "a second", "slots a reply", "waiting"
+    header = "identity", "name", "interfaces", "asked", "replies", "a second", "slots a reply"
     rows = (
         (
             load.identity,
             load.name,
             load.interfaces,
+            f"{load.asked:,}",
             f"{load.replies:,}",
             f"{load.replies_per_s:.0f} of {load.rate:g}",
             f"{load.slots_per_reply:.1f}",
             f"{load.waiting:,}",
             f"{load.backlog_replies_per_s:.0f} a second" if load.backlog_s else "",
             _moment(now - load.known_s),
-            "tighter than configured" * load.backed_off,
+            ", ".join(
+                ["drops replies"] * load.is_dropping + ["tighter than configured"] * load.backed_off
+            ),
         )
         for load in loads
     )
-    return table([(*header, "under backlog", "known since", ""), *rows])
+    return table([(*header, "waiting", "under backlog", "known since", ""), *rows])
 
 
 def forecast(answer: Forecast) -> Iterator[str]:

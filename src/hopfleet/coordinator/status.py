@@ -125,6 +125,7 @@ async def gather_status(view: View) -> FleetStatus:
     return FleetStatus(
         time=now,
         version=state.version or None,
+        map_loads=state.manifest.loads if state.manifest else (),
         round=round_status(state, shards, view.tallies, now, every_s),
         next_round=state.next_start(every_s) or None,
         paused=state.paused,
@@ -313,8 +314,13 @@ def round_status(
         probes_per_s=sum(shard.probes_per_s for shard in shards),
         waiting=sum(shard.waiting for shard in shards),
         counters=dict(sum((Counter(tally.counters) for tally in recorded), Counter[str]())),
-        hottest=summed(load for shard in shards for load in shard.hottest)[:MAX_HOTTEST],
+        hottest=_shown(summed(load for shard in shards for load in shard.hottest)),
     )
+
+
+def _shown(loads: list[RouterLoad]) -> list[RouterLoad]:
+    """A router that drops may be idle just now."""
+    return loads[:MAX_HOTTEST] + [load for load in loads[MAX_HOTTEST:] if load.is_dropping]
 
 
 def summed(loads: Iterable[RouterLoad]) -> list[RouterLoad]:
@@ -325,6 +331,7 @@ def summed(loads: Iterable[RouterLoad]) -> list[RouterLoad]:
             load = replace(
                 load,
                 replies=load.replies + other.replies,
+                missed=load.missed + other.missed,
                 replies_per_s=load.replies_per_s + other.replies_per_s,
                 waiting=load.waiting + other.waiting,
                 backed_off=load.backed_off or other.backed_off,

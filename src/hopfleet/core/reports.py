@@ -2,6 +2,8 @@
 
 import msgspec
 
+from hopfleet.core.loads import is_dropping
+
 
 class RouterLoad(msgspec.Struct):
     """One budget identity, as the keeper sees it."""
@@ -25,6 +27,10 @@ class RouterLoad(msgspec.Struct):
     @property
     def asked(self) -> int:
         return self.replies + self.missed
+
+    @property
+    def is_dropping(self) -> bool:
+        return bool(is_dropping(self.asked, self.replies))
 
     @property
     def pressure(self) -> float:

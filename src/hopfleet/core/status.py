@@ -2,6 +2,7 @@
 
 import msgspec
 
+from hopfleet.core.loads import Load
 from hopfleet.core.reports import RouterLoad
 
 
@@ -50,7 +51,7 @@ class RoundStatus(msgspec.Struct, kw_only=True):
     probes_per_s: float = 0.0
     waiting: int = 0  # probes deferred for want of budget
     counters: dict[str, int] = {}
-    hottest: list[RouterLoad] = []  # summed over the shards, busiest first
+    hottest: list[RouterLoad] = []  # summed over the shards, busiest first; then those that drop
 
 
 class FleetStatus(msgspec.Struct, kw_only=True):
@@ -64,6 +65,7 @@ class FleetStatus(msgspec.Struct, kw_only=True):
     agents: list[AgentStatus] = []
     replicas: list[ReplicaStatus] = []
     workers: list[WorkerStatus] = []
+    map_loads: tuple[Load, ...] = ()  # the latest map's routers that drop most, or were the busiest
 
 
 class RouterForecast(msgspec.Struct, kw_only=True):

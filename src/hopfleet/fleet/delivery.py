@@ -18,7 +18,7 @@ from hopfleet.store.shelf import FILES_AT_ONCE
 
 _STAGING = ".hopfleet-staging"
 _JOURNAL = ".hopfleet-journal"
-_TABLES = "destinations", "interfaces", "links", "doubtful_links", "limits", "hops"
+_TABLES = "destinations", "interfaces", "links", "doubtful_links", "limits", "loads", "hops"
 _ENTRIES = CHECKSUMS, PRUNED, "index", *(f"{table}.parquet" for table in _TABLES)
 
 

@@ -5,6 +5,7 @@ from typing import Literal, TypeAlias, TypedDict
 import msgspec
 
 from hopfleet.core.events import Event
+from hopfleet.core.loads import Load
 
 Evidence: TypeAlias = Literal["measured", "inferred", "silent", "unknown"]
 # Of a path since the last whole one. It is `absent` from a map without its vantage or prefix, and
@@ -269,6 +270,17 @@ class Unfinished(msgspec.Struct):
     count: int
     reasons: dict[str, int]
     targets: list[UnfinishedTarget]
+    map: int = 0
+    partial: bool = False
+
+
+class Loads(msgspec.Struct):
+    count: int  # of the routers asked for. The next four are of all
+    asked: int
+    answered: int
+    dropping: int
+    overrun: int
+    routers: list[Load]  # those that drop or were overrun, and then the busiest
     map: int = 0
     partial: bool = False
 

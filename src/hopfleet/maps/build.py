@@ -25,6 +25,7 @@ from hopfleet.maps.building.ends import verified_ends, verify_trees
 from hopfleet.maps.building.estimate import estimate
 from hopfleet.maps.building.hops import Tally, find_witnesses, write_hops
 from hopfleet.maps.building.links import judge, lasted_gaps, noted_links, unsettled_gaps
+from hopfleet.maps.building.loads import Requests
 from hopfleet.maps.building.merges import find_merges
 from hopfleet.maps.building.omissions import (
     find_missing,
@@ -45,6 +46,7 @@ from hopfleet.maps.course import course_of
 from hopfleet.maps.inventory import with_listed_locals
 from hopfleet.maps.labels import Labels, ending_word, is_traced, tracing_vantage, words
 from hopfleet.maps.limits import write_limits
+from hopfleet.maps.loads import write_loads
 from hopfleet.maps.manifest import FORMAT, Manifest, Missing, new_id, write_manifest
 from hopfleet.maps.origins import Announcements
 from hopfleet.maps.spelling import prefix_column
@@ -93,20 +95,24 @@ def build(
             numbered = aside.map(book.columns, [found.pop(name) for name in NUMBERED_AHEAD])
             own, sources = OwnResults(found, job, book), CommonSources(found["aliases"])
             late, targets = LateSenders(book), TargetAnswers(book)
-            sources.hear(selection.read(selection.others))
+            requests, others = Requests(book, len(job.vantages)), selection.read(selection.others)
+            sources.hear(others)
+            requests.hear_others(others)
             tally = write_hops(
                 out_dir,
                 selection,
                 book,
                 labels,
                 found,
-                [own.hear, sources.hear, late.hear, targets.hear],
+                [own.hear, sources.hear, late.hear, targets.hear, requests.hear],
             )
         found["aliases"] = sources.corroborated()
         seconds, sent = selection.seconds
-        del selection, sources
+        del selection, sources, others
         found.update(zip(NUMBERED_AHEAD, map(pa.table, numbered), strict=True))
         bare, identity = _index(job, found, tally, book, pool, aside)
+        listed = with_listed_locals(bare.addresses, job.inventory)
+        loads = write_loads(out_dir, requests, listed, book.text, job)
         noted = noted_links(found, book)
         for name in NUMBERED_AHEAD:
             del found[name]
@@ -149,7 +155,7 @@ def build(
         tally = replace(tally, replies=bare.replies)
         announcements = Announcements(bare, job.origins)
         announced = aside.submit(lambda: announcements.of_interfaces)
-        interfaces = _interfaces(with_listed_locals(bare.addresses, job.inventory), book, job)
+        interfaces = _interfaces(listed, book, job)
         index = with_branches(bare, identity, pool)
         displaced = book.ids(found["displaced"]["address"]), redealt(index, tally.changes)
         unshared = newcomers(index, found["outdated"]), unbalanced(index)
@@ -188,6 +194,7 @@ def build(
         missing=missing,
         checksum=checksum,
         course=course_of(seconds, sent, started, finished),
+        loads=loads,
     ).judged()
     write_manifest(out_dir, manifest)
     return manifest

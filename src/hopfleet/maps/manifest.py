@@ -10,6 +10,7 @@ from pathlib import Path
 import msgspec
 
 from hopfleet.core.errors import InputError
+from hopfleet.core.loads import Load
 
 FORMAT = 2
 MANIFEST = "manifest.json"
@@ -79,6 +80,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     # The seconds after which each equal part of the probes had been sent, without pauses. The last
     # is the round's end.
     course: tuple[float, ...] = ()
+    loads: tuple[Load, ...] = ()  # the routers that drop most, or were the busiest
 
     def __post_init__(self) -> None:
         if not self.id:  # an earlier release's map, for which every reader derives the same one

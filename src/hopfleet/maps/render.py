@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Iterator, Sequence, Sized
 
+from hopfleet.core.loads import Load
 from hopfleet.maps import answers, words
 
 _ESTIMATED = "Estimated from a sample of the paths; --exact counts them all."
@@ -259,6 +260,32 @@ def unfinished(answer: answers.Unfinished) -> Iterator[str]:
     )
     yield from more(answer.count, answer.targets)
     yield source(answer.map, answer.partial)
+
+
+def loads(answer: answers.Loads) -> Iterator[str]:
+    yield (
+        f"{answer.answered:,} of {answer.asked:,} errors that routers were asked for came back; "
+        f"routers that drop: {answer.dropping:,}, that were overrun: {answer.overrun:,}"
+    )
+    yield from load_lines(answer.routers)
+    yield from more(answer.count, answer.routers)
+    yield source(answer.map, answer.partial)
+
+
+def load_lines(routers: Sequence[Load]) -> Iterator[str]:
+    def row(load: Load) -> Sequence[object]:
+        peak = "?" if load.peak_per_s is None else load.peak_per_s
+        marks = ["drops replies"] * load.dropping + ["was overrun"] * load.overrun
+        rate = f" of {load.rate:g}" if load.rate else ""
+        return (
+            load.router,
+            f"{load.asked:,}",
+            f"{load.answered:,}",
+            f"{peak}{rate}",
+            ", ".join(marks),
+        )
+
+    return table([("router", "asked", "answered", "peak a second", ""), *map(row, routers)])
 
 
 def unseen(routers: list[answers.UnseenRouter], inventory: int) -> Iterator[str]:

@@ -1,5 +1,8 @@
 """What a map's words mean. The commands and the web page both say it so."""
 
+from hopfleet.core import loads
+
+DROPPING = {"share": loads.DROPPING_SHARE, "least": loads.DROPPING_LEAST}
 PARTIAL = "which is partial: its round was cancelled, or met an outage"
 BORROWED = ", as seen from another vantage"
 UNTIED = "it is unlisted and gives no alias signal, so the map cannot tell of its other addresses"

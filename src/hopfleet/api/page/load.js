@@ -1,8 +1,11 @@
-// The hottest routers against their budgets: over time, and now.
+// The hottest routers against their budgets: over time, and now. And all routers' load in a map.
 
-import { bar, html, note, svg, table } from "./dom.js";
+import { about } from "./api.js";
+import { bar, html, note, stat, svg, table } from "./dom.js";
 import { clock, count, duration, percent } from "./format.js";
+import { paged } from "./lists.js";
 import { routerLink } from "./place.js";
+import { DROPPING } from "./words.js";
 
 const HEIGHT = 220;
 const MARGIN = { left: 40, right: 8, top: 16, bottom: 22 };
@@ -49,12 +52,52 @@ export function drawChart(status, { times, routers }, width) {
   );
 }
 
-export function drawHottest({ round }, history) {
+const marks = ({ dropping, overrun }) => [
+  dropping && [" ", html("span", { class: "chip bad" }, "drops replies")],
+  overrun && [" ", html("span", { class: "chip bad" }, "overrun")],
+];
+
+const answered = (replies, asked) =>
+  html("span", { title: `${count(replies)} of ${count(asked)}` }, asked ? percent(replies / asked) : "");
+
+const peak = ({ peak_per_s: most, rate }) => [most ?? "?", rate && ` / ${rate}`];
+
+export function drawLoads({ manifest }, all) {
+  if (!all) return note("This map has no counts.");
+  const row = (load) => [[routerLink(load.router), marks(load)], count(load.asked), count(load.answered), peak(load)];
+  async function load(page, signal) {
+    const { count: total, routers } = await about(manifest)("loads", page, signal);
+    return { total, rows: routers.map(row) };
+  }
+  return [
+    html(
+      "div",
+      { class: "stats" },
+      stat(count(all.asked), "asked"),
+      stat(percent(all.answered / all.asked), "answered"),
+      stat(count(all.dropping), "routers drop"),
+      stat(count(all.overrun), "were overrun"),
+    ),
+    paged("loads", { headings: ["Router", ">asked", ">answered", ">peak / budget"], filter: "a router", load }),
+    note("A silence counts only where the router answered another probe of its flow, so it may have dropped more."),
+  ];
+}
+
+export function drawHottest({ round, version, map_loads: loads }, history) {
   const charted = history.routers.map((router) => router.identity);
   const label = ({ identity, name }) => [
     html("i", { class: `swatch s${charted.indexOf(identity)}` }),
     routerLink(identity, name ?? identity),
   ];
+  if (!round && loads.length) {
+    const series = (router) => history.routers.find(({ identity, name }) => (name ?? identity) === router);
+    const rows = loads.slice(0, MAX_ROWS).map((load) => [
+      [label(series(load.router) ?? { identity: load.router }), marks(load)],
+      peak(load),
+      answered(load.answered, load.asked),
+    ]);
+    return table([`In map ${version}`, ">peak / budget", ">answered"], rows);
+  }
   if (!round) {
     const rows = history.routers.map((router) => [
       label(router),
@@ -62,16 +105,20 @@ export function drawHottest({ round }, history) {
     ]);
     return rows.length > 0 && table([`In round ${history.round}`, ">peak / budget"], rows);
   }
-  const rows = round.hottest.slice(0, MAX_ROWS).map((load) => [
+  const drops = ({ replies, missed }) => missed >= DROPPING.least && missed > DROPPING.share * (replies + missed);
+  const first = [...round.hottest].sort((a, b) => drops(b) - drops(a));
+  const rows = first.slice(0, MAX_ROWS).map((load) => [
     html(
       "span",
       { title: `${load.interfaces} interfaces, known for ${duration(load.known_s)}` },
       label(load),
       load.backed_off && html("span", { class: "chip warn" }, "backed off"),
+      marks({ dropping: drops(load) }),
     ),
     bar(load.replies_per_s / load.rate),
     `${count(load.replies_per_s)} / ${load.rate}`,
+    answered(load.replies, load.replies + load.missed),
     count(load.waiting),
   ]);
-  return table(["Now", "", ">load", ">deferred"], rows);
+  return table(["Now", "", ">load", ">answered", ">deferred"], rows);
 }

@@ -7,7 +7,7 @@ import { drawEvent, drawEvents, drawTimeline, drawWarning, events, followEvents,
 import { drawRound } from "./fleet.js";
 import { count, duration, moment, percent } from "./format.js";
 import { PAGE } from "./lists.js";
-import { drawChart, drawHottest } from "./load.js";
+import { drawChart, drawHottest, drawLoads } from "./load.js";
 import { drawOverview } from "./overview.js";
 import { drawPath } from "./path.js";
 import { followsLatest, go, place, remember } from "./place.js";
@@ -23,8 +23,9 @@ const changes = new Panel(byId("changes"), drawChanges);
 const contents = new Panel(byId("contents"), drawContents);
 const overview = new Panel(byId("overview"), drawOverview);
 const system = new Panel(byId("as"), drawAs);
+const loads = new Panel(byId("loads"), drawLoads);
 
-const panels = [path, router, changes, contents, overview, system];
+const panels = [path, router, changes, contents, overview, system, loads];
 
 let versions = [];
 let latest = null; // its number
@@ -83,6 +84,7 @@ async function showMap(mine, settle) {
   const lists = contents.show({ manifest }, (signal) =>
     Promise.all(["watched", "unfinished", "unseen"].map((list) => ask(list, { limit: 0 }, signal))),
   );
+  loads.show({ manifest }, async (signal) => manifest.loads.length > 0 && ask("loads", { limit: 0 }, signal));
   for (const panel of [route, lists, showOverview(manifest), showAs(manifest), showChanges(manifest)]) panel.then(settle);
 
   const hops = (named ? null : await route)?.hops?.filter((hop) => hop.addresses.length) ?? [];
@@ -145,6 +147,7 @@ function drawMap({ manifest, names }) {
     stat(count(manifest.probes), "probes"),
     manifest.estimate && manifest.traced > 0 && accuracy(manifest),
     manifest.partial && html("span", { class: "chip warn" }, "partial"),
+    manifest.loads.some(({ dropping }) => dropping) && html("span", { class: "chip bad" }, "routers dropped replies"),
   );
   for (const list of ["vantages", "routers", "prefixes"]) suggest(list, names[list]);
 }

@@ -2,7 +2,7 @@
 
 import words from "./vocabulary.js";
 
-export const { BASES, CAUSES, ENDINGS, KINDS, PARTIAL, SCOPES, UNDECIDED, UNTIED } = words;
+export const { BASES, CAUSES, DROPPING, ENDINGS, KINDS, PARTIAL, SCOPES, UNDECIDED, UNTIED } = words;
 
 export const coded = (text, code) => (code === null ? text : `${text} (${words.UNREACHABLE[code] ?? `code ${code}`})`);
 

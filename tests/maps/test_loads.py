@@ -1,0 +1,107 @@
+"""Each router's asked and answered counts."""
+
+import json
+
+import pyarrow.parquet as pq
+import pytest
+from typer.testing import CliRunner
+
+from hopfleet.cli import app
+from hopfleet.core.addresses import parse
+from hopfleet.core.errors import InputError
+from hopfleet.core.probes import Outcome
+from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.lab.simulator import simulate
+from hopfleet.maps.loads import loads
+from hopfleet.maps.reader import Map
+from tests.support.maps import Sketch, ip, short
+from tests.support.released import unpack
+
+
+def counts(map_):
+    return {short(each.router): (each.asked, each.answered) for each in loads(map_).routers}
+
+
+def dropping(times=60):
+    """The listed router `core` answers at two addresses, and leaves most repeats unanswered."""
+    sketch = Sketch(2, vantages=1, inventory={"core": [2, 20]})
+    sketch.route(0, 0, [1, 2, 9], time=1.7e9)
+    sketch.route(0, 1, [1, 20, 8], time=1.7e9 + 5)
+    for n in range(times):
+        sketch.hop(0, 0, 2, None, time=1.7e9 + 10 + n / 200, wait_s=1)
+    return sketch
+
+
+def test_a_silence_is_charged_to_the_router_that_answered_its_flow(tmp_path):
+    sketch = dropping(3)
+    sketch.hop(0, 0, 2, None, flow=7, time=1.7e9)  # may be a silent branch's
+    sketch.hop(0, 0, 4, None, time=1.7e9)  # past the end
+    sketch.hop(0, 0, 2, None, time=1.7e9 + 600)  # perhaps in an outage
+    sketch.rows["hops"] += sketch.rows["hops"][-5:]  # saved twice
+    assert counts(sketch.build(tmp_path)) == {"core": (5, 2), 1: (2, 2), 8: (1, 1), 9: (1, 1)}
+
+
+@pytest.mark.parametrize(("wait_s", "expected"), [(4, (3, 2)), (0.5, (2, 2))])
+def test_a_probe_that_did_not_wait_for_a_slow_refusal_is_no_miss(tmp_path, wait_s, expected):
+    (sketch := Sketch(1, vantages=1)).route(0, 0, [1, 9])
+    sketch.hop(0, 0, 5, 9, outcome=Outcome.UNREACHABLE, quoted_hop_limit=4, rtt_ms=3000)
+    sketch.hop(0, 0, 3, None, wait_s=wait_s)
+    assert counts(sketch.build(tmp_path))[9] == expected
+
+
+def test_loss_that_follows_one_vantage_is_no_routers(tmp_path):
+    sketch = Sketch(1, vantages=3)
+    for vantage in range(3):
+        sketch.route(vantage, 0, [1, 2, 3, 9])
+    for _ in range(60):
+        sketch.probe(0, 0, [None] * 4)
+    assert set(counts(sketch.build(tmp_path)).values()) == {(3, 3)}
+
+
+def test_a_late_answer_counts_once(tmp_path):
+    (sketch := Sketch(1, vantages=1)).route(0, 0, [1, 9])
+    sketch.hop(0, 0, 2, None, id=77)
+    sketch.hop(0, 0, 2, 9, id=77, outcome=Outcome.LATE)
+    assert counts(sketch.build(tmp_path))[9] == (2, 2)
+
+
+@pytest.mark.parametrize(("times", "marks"), [(9, ""), (60, "drops replies"), (101, "was overrun")])
+def test_the_command_marks_a_router_in_trouble(tmp_path, times, marks):
+    map_ = dropping(times).build(tmp_path)
+    text, data = (
+        CliRunner().invoke(app, ["loads", "CORE", f"--map={tmp_path}", *form]).output
+        for form in ([], ["--json"])
+    )
+    assert text.splitlines()[2].endswith(marks or f"{times} of 100")
+    (row,) = json.loads(data)["routers"]
+    assert [row[key] for key in ("asked", "answered", "peak_per_s")] == [times + 2, 2, times]
+    assert map_.manifest.loads[0] == loads(map_).routers[0]
+    assert ip(1) not in text
+
+
+def test_an_older_map_says_that_it_has_none(tmp_path):
+    with pytest.raises(InputError, match="has no loads"):
+        loads(Map(unpack(tmp_path, "third") / "map"))
+
+
+def test_the_counts_are_those_of_the_emulators_routers(tmp_path):
+    """The router `slow` is unlisted, and allows far less than the default."""
+    drawing = Drawing(3)
+    drawing.sites("core slow in# edge#", targets=6).sites("core fast edge#", targets=6)
+    drawing.set("slow", rate=3, burst=2)
+    for name in "core", "fast":
+        drawing.set(name, inventory=True)
+    network = drawing.network()
+    run = simulate(network, network.job(), tmp_path)
+    interfaces = pq.read_table(tmp_path / "interfaces.parquet").to_pylist()
+    owner = {row["router"]: network.router_of(parse(row["address"])) for row in interfaces}
+    true = {each["router"]: each for each in run.counters.tallies}
+    rows = loads(Map(tmp_path)).routers
+    assert {owner[row.router] for row in rows} == true.keys()
+    assert true[drawing.names.index("slow")]["drops"] >= 5
+    for router, tally in true.items():
+        own = [row for row in rows if owner[row.router] == router]
+        asked, answered = (sum(getattr(row, n) for row in own) for n in ("asked", "answered"))
+        assert answered == tally["requests"] - tally["drops"]
+        assert tally["drops"] / 2 <= asked - answered <= tally["drops"]
+        assert own[1:] or abs(own[0].peak_per_s - tally["peak"]) <= 2
