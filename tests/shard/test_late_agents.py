@@ -7,8 +7,10 @@ import pytest
 
 from hopfleet.agent.prober import Prober
 from hopfleet.coordinator.status import troubles
+from hopfleet.lab.simulator import Conditions, Incident, Mishap
 from hopfleet.lab.simulator.agents import AgentProcess
 from hopfleet.lab.simulator.world import Process
+from hopfleet.shard.waits import Waits
 from tests.support.lab import tiny
 from tests.support.scripted import Round
 
@@ -40,7 +42,7 @@ def queue(monkeypatch, down_s=0.0, up_s=0.0, vantages=(0,), until_s=math.inf):
     monkeypatch.setattr(Process, "transmit", late)
 
 
-def run(network, out, limit_s):
+def run(network, out, limit_s, incidents=()):
     """The round, and all that the status has said of each vantage."""
     told = {}
 
@@ -48,7 +50,14 @@ def run(network, out, limit_s):
         for name, why in troubles(statuses).items():
             told.setdefault(name, []).append(why)
 
-    result = Round(network, network.job(), out, limit_s=limit_s, progress=listen)
+    result = Round(
+        network,
+        network.job(),
+        out,
+        limit_s=limit_s,
+        progress=listen,
+        conditions=Conditions(incidents=incidents),
+    )
     return result.check_promises().run, told
 
 
@@ -92,6 +101,36 @@ def test_one_that_is_on_time_but_sends_next_to_nothing_is_set_aside(
     monkeypatch.setattr(AgentProcess, "_send_due", starved)
     _, told = run(network, tmp_path, 2 * calm_s)
     assert told.keys() == {"v000"} and "of its slots" in told["v000"][0]
+
+
+def test_so_is_one_that_runs_only_in_short_turns(tmp_path, network, calm_s):
+    pauses = tuple(Incident(FROM_S + n, Mishap.PAUSE, "agent", 0, 0.8) for n in range(400))
+    _, told = run(network, tmp_path, 2 * calm_s, pauses)
+    assert any("set aside" in why for why in told["v000"])
+
+
+def test_one_that_keeps_dropping_out_is_not_waited_for_each_time(tmp_path, network, calm_s):
+    cuts = tuple(Incident(FROM_S + 20 * n, Mishap.MUTE, "agent", 0, 12) for n in range(40))
+    _, told = run(network, tmp_path, 1.75 * calm_s, cuts)
+    assert "keeps losing touch" in told["v000"][-1]
+
+
+def test_only_its_own_probes_wait_longer_for_a_vantage_that_hears_late():
+    waits = Waits(4)
+    for n in range(400):
+        waits.take(n % 4, bytes([n % 7]), 1.5 if n % 4 == 0 else 0.1)
+    assert [waits.wait_s(n) for n in range(4)] == [2.3, 0.25, 0.25, 0.25]
+    for _ in range(30):
+        waits.fade()
+    assert not waits.lagging and waits.wait_s(0) == 0.25
+
+
+@pytest.mark.parametrize(("vantages", "routers"), [(1, 2), (2, 7)])
+def test_all_wait_longer_for_slow_routers(vantages, routers):
+    waits = Waits(4)
+    for n in range(400):
+        waits.take(n % vantages, bytes([n % routers]), 1.5)
+    assert waits.wait_s(3) == 2.3
 
 
 def test_when_all_are_late_none_is_set_aside(tmp_path, monkeypatch, network, calm_s):

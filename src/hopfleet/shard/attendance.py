@@ -6,6 +6,8 @@ from collections.abc import Collection, Iterable, Sequence
 from hopfleet.shard.lessor import Lessor
 
 GRACE_S = 10.0  # that a probe waits for an absent agent, while the others are there
+# One that keeps dropping out uses up its allowance of such waits, which grows back slowly.
+ALLOWANCE_S, REGAINED = 2 * GRACE_S, 0.05
 
 
 class Attendance:
@@ -21,6 +23,7 @@ class Attendance:
         self._departed: set[int] = set()
         self._missed: Collection[int] = ()  # the group of which most are away
         self._absent_since = dict.fromkeys(range(vantages), now)
+        self._restored_at: dict[int, float] = {}  # when each one's allowance is whole again
         self._flags: dict[tuple[int, str], str] = {}
 
     @property
@@ -49,14 +52,21 @@ class Attendance:
         if was_outage:  # agents return one by one
             self._absent_since = dict.fromkeys(self._absent_since, now)
         for vantage in [v for v in self._absent_since if lessor.is_alive(v)]:
-            del self._absent_since[vantage]
+            if (since := self._absent_since.pop(vantage)) > self._opened_at:
+                waited_s = min(now - since, self._grace_s(vantage, since))
+                restored_at = max(self._restored_at.get(vantage, since), since)
+                self._restored_at[vantage] = restored_at + waited_s / REGAINED
 
     def is_awaited(self, vantage: int, now: float) -> bool:
         if self._lessor.is_alive(vantage):
             return False
         if self._lessor.is_set_aside(vantage):  # it has had its time
             return self.is_outage
-        return self._absent_since.setdefault(vantage, now) + GRACE_S >= now or self.is_outage
+        since = self._absent_since.setdefault(vantage, now)
+        return since + self._grace_s(vantage, since) >= now or self.is_outage
+
+    def _grace_s(self, vantage: int, at: float) -> float:
+        return min(ALLOWANCE_S - REGAINED * (self._restored_at.get(vantage, at) - at), GRACE_S)
 
     def is_new(self, now: float) -> bool:
         """Whether agents that are well may still be looking for this shard."""
@@ -74,8 +84,10 @@ class Attendance:
         else:
             self._flags.pop((vantage, kind), None)
 
-    def troubles(self) -> dict[int, str]:
+    def troubles(self, now: float) -> dict[int, str]:
         told = defaultdict(list, {vantage: [why] for vantage, why in self._lessor.troubles()})
+        for vantage in (v for v in self._restored_at if self._grace_s(v, now) < GRACE_S / 2):
+            told[vantage].append("it keeps losing touch, so probes hardly wait for it")
         for (vantage, _), why in sorted(self._flags.items()):
             told[vantage].append(why)
         return {vantage: "; ".join(whys) for vantage, whys in told.items()}

@@ -168,6 +168,7 @@ class Dispatcher:
             self._claimed.clear()
             return
         wait_s, is_halted = self.gauges.wait_s, self.booker.is_halted
+        lagging = self.gauges.waits.lagging
         for claim, slot in booked:
             request = self._claimed.pop(claim)
             flow, request.slot = request.flow, slot
@@ -178,6 +179,8 @@ class Dispatcher:
             if self._is_too_deep(request):
                 continue
             waited_s = request.wait_s if request.wait_s > wait_s else wait_s
+            if flow.vantage in lagging:
+                waited_s = max(waited_s, self.gauges.waits.wait_s(flow.vantage))
             probe = Probe(
                 next(self._ids),
                 flow.method,

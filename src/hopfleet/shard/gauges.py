@@ -12,10 +12,7 @@ from hopfleet.core.findings import LimitKind, LimitRow
 from hopfleet.core.job import Job
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.planner.probing import Flow
-
-# The wait for a reply follows the slowest recent ones.
-FIRST_WAIT_S, LEAST_WAIT_S, MOST_WAIT_S = 1.0, 0.25, 3.0
-TIMED_REPLIES = 200
+from hopfleet.shard.waits import Waits
 
 TIMED_HEAT = 0.05  # from which on a router's delay from each vantage is kept for good
 MOST_DELAYS = 300_000
@@ -45,8 +42,7 @@ class Gauges:
         self._nearest: dict[int, int] = {}  # each one's first hop that answers
         self._unheard = [0] * vantages  # probes to it since the last reply
         self.heard_at = [0.0] * vantages
-        self._slowest_s = 0.0
-        self._timed = 0
+        self.waits = Waits(vantages)
 
     def revise(self, job: Job) -> None:
         apart = (router for router in job.inventory if router.per_source)
@@ -102,8 +98,7 @@ class Gauges:
 
     @property
     def wait_s(self) -> float:
-        wait_s = min(max(1.5 * self._slowest_s + 0.05, LEAST_WAIT_S), MOST_WAIT_S)
-        return wait_s if self._timed > TIMED_REPLIES else max(wait_s, FIRST_WAIT_S)
+        return self.waits.wait_s()
 
     def delay_s(self, flow: Flow, hop_limit: int, footprint: Chances) -> float:
         """Half a round trip: to a router of the footprint, the flow's last, or the hop's usual."""
@@ -139,10 +134,7 @@ class Gauges:
         self.count(router, vantage)
         if result.outcome is _TIME_EXCEEDED:
             self._nearest[vantage] = min(hop, nearest or hop)
-            self._timed += 1
-            rtt_s = result.rtt_ms / 1000
-            if rtt_s > self._slowest_s:
-                self._slowest_s = rtt_s
+            self.waits.take(vantage, router, rtt_s := result.rtt_ms / 1000)
             delay_s = rtt_s / 2 if rtt_s < 2 * LONGEST_DELAY_S else LONGEST_DELAY_S
             delays, identity = self._delays[vantage], self.identities.get(router, router)
             delays[hop], delays[identity] = (3 * delays.get(hop, delay_s) + delay_s) / 4, delay_s
@@ -152,13 +144,13 @@ class Gauges:
         if replies == 1:
             self.seen_by.setdefault(router, vantage)
 
-    def take_late(self, result: Result) -> None:
+    def take_late(self, vantage: int, result: Result) -> None:
         """Address Unreachable is late by nature. Other lateness says that the wait is too short."""
         if result.code == 0 and result.quoted_hop_limit <= 1 and result.rtt_ms < 2000:
-            self._slowest_s = max(self._slowest_s, result.rtt_ms / 1000)
+            self.waits.take(vantage, result.responder or result.target, result.rtt_ms / 1000)
 
     def fade(self) -> None:
-        self._slowest_s *= 0.9
+        self.waits.fade()
         if sum(map(len, self._delays)) > MOST_DELAYS:
             hot = {a for a, load_s in self.loads_s.items() if load_s > TIMED_HEAT * self.hottest_s}
             self._delays = [{a: each[a] for a in each.keys() & hot} for each in self._delays]

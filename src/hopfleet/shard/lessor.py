@@ -255,7 +255,7 @@ class Lessor:
                 if seat.open.pop(result.id, None) is None:
                     pass
                 elif result.outcome is _NOT_SENT:
-                    seat.punctuality.missed += 1
+                    seat.punctuality.miss(now - result.time)
                 else:
                     seat.punctuality.sent += 1
                 if result.responder and result.responder != result.target:

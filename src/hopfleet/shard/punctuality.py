@@ -3,9 +3,10 @@
 import math
 
 SPELL_S = 5.0  # over which agents are judged; longer than a lease takes to be overdue
-DEAR_S = 2.0  # for each probe, beyond twice what the usual agent takes
+DEAR_S = 2.0  # for each wave of probes, beyond twice what the usual agent takes
 DEAR_SPELLS = 2  # in a row, since a single hiccup can spoil one
 TRY_S, OVERDUE_TRY_S = 0.1, 4.0  # that a wasted lease takes besides its messages' ways
+WAVE = 3  # the unluckiest of some twenty probes wastes so many times the mean
 MISSING_LOOKS = 3  # in a row, after which its missed slots are no hiccup
 LEAD_FADE = 0.98  # for each look
 FIRST_REST_S, LONGEST_REST_S = 20.0, 600.0
@@ -15,18 +16,18 @@ class Punctuality:
     """An agent that keeps missing slots gets a lead of its own. Every wave of probes waits for its
     slowest vantage, so one that is still far dearer than the others is set aside for a while."""
 
-    __slots__ = (
-        *("_counted", "_dear", "_looks", "_missing", "_rest_s", "_rests_until", "_ways_s"),
-        *("lead_s", "missed", "overdue", "sent", "why_aside"),
-    )
-
     def __init__(self) -> None:
         self.sent = self.missed = self.overdue = 0  # how its leases have ended in this spell
-        self.lead_s = 0.0
+        self.lead_s = self._unreported_s = 0.0
         self.why_aside: str | None = None
         self._counted = 0, 0  # `sent` and `missed` at the last look
         self._looks, self._ways_s, self._missing, self._dear = 0, 0.0, 0, 0
         self._rest_s, self._rests_until = 0.0, -math.inf
+
+    def miss(self, ago_s: float) -> None:
+        """It says that it could not use a slot of so long ago."""
+        self.missed += 1
+        self._unreported_s += max(ago_s, 0.0)
 
     def look(self, delay_s: float, ways_s: float) -> None:
         """`delay_s` is that of its recent Grants, and `ways_s` its notice plus a result's way."""
@@ -42,9 +43,10 @@ class Punctuality:
 
     @property
     def cost_s(self) -> float:
-        """The time that it has taken in this spell to get one probe sent and reported."""
-        wasted_s = self.missed * (self._usual_ways_s + TRY_S) + self.overdue * OVERDUE_TRY_S
-        return self._usual_ways_s + wasted_s / max(self.sent, 1)
+        """The time that it has taken in this spell to get a wave of probes sent and reported."""
+        wasted_s = self.missed * (self._usual_ways_s + TRY_S) + self._unreported_s
+        wasted_s += self.overdue * OVERDUE_TRY_S
+        return self._usual_ways_s + WAVE * wasted_s / max(self.sent, 1)
 
     @property
     def _usual_ways_s(self) -> float:
@@ -59,7 +61,7 @@ class Punctuality:
             if ways_s < DEAR_S / 2 and (wasted := self.missed + self.overdue):
                 why = f"it uses only {self.sent / (self.sent + wasted):.0%} of its slots"
         self.sent = self.missed = self.overdue = self._looks = 0
-        self._counted, self._ways_s = (0, 0), 0.0
+        self._counted, self._ways_s, self._unreported_s = (0, 0), 0.0, 0.0
         return why
 
     def set_aside(self, why: str, now: float) -> None:

@@ -234,9 +234,14 @@ class Shard:
             passes=progress.passes,
             blind=[names[vantage] for vantage in progress.blind],
             deaf=[names[vantage] for vantage in prober.gauges.deaf(now + self._ahead_s)],
-            troubles={names[v]: why for v, why in prober.attendance.troubles().items()},
+            troubles={names[v]: why for v, why in self._troubles().items()},
             awaited=[names[vantage] for vantage in prober.attendance.awaited(now + self._ahead_s)],
         )
+
+    def _troubles(self) -> dict[int, str]:
+        slow = self.prober.gauges.waits.lagging.items()
+        told = {v: f"replies take up to {1000 * rtt_s:.0f} ms to reach it" for v, rtt_s in slow}
+        return told | self.prober.attendance.troubles(self.prober.now)
 
     def revise(self, job: Job) -> None:
         """Apply a changed blocklist to the running round."""

@@ -104,7 +104,7 @@ class Witness:
                 self._take_last_hop(flow, router)
 
     def take_late(self, vantage: int, result: Result) -> None:
-        self._gauges.take_late(result)
+        self._gauges.take_late(vantage, result)
         self._misses.forget(result.id)
         request, refused = self._forget(result), result.quoted_hop_limit > 1 or result.code != 0
         if router := spender(result, self._outlook.is_router(result.target)):
