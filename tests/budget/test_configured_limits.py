@@ -53,12 +53,12 @@ def listed_as(network, **how):
     [
         (LINUX, Budget(), (LimitKind.SOURCE, 10)),
         ({"rate": 5, "burst": 5}, Budget(20, 10), (LimitKind.TOTAL, 5)),
-        ({"rate": 100, "burst": 10}, Budget(1_000, 100), (LimitKind.TOTAL, 100)),
+        ({"rate": 20, "burst": 10}, Budget(1_000, 100), (LimitKind.TOTAL, 20)),
     ],
     ids=["without rates", "too high", "far too high"],
 )
 def test_a_listed_routers_drops_teach_its_limit(tmp_path, truth, said, learned):
-    drawing = Drawing(4, "gw# core").sites("core a|b edge", 2, targets=150)
+    drawing = Drawing(4, "gw# core").sites("core a|b edge", 2, targets=60)
     network = drawing.set("edge", inventory=True, **truth).network()
     job = listed_as(network, budget=said)
     first = simulate(network, job, tmp_path / "first")
@@ -78,7 +78,7 @@ def test_a_routers_drops_are_counted(tmp_path):
 
 
 def test_a_budget_for_each_source_is_kept_and_used_by_all_at_once(tmp_path):
-    drawing = Drawing(6).sites("core a edge", 2, targets=500).set("edge", inventory=True, **LINUX)
+    drawing = Drawing(6).sites("core a edge", 2, targets=200).set("edge", inventory=True, **LINUX)
     network = drawing.network()
     apart = simulate(network, listed_as(network, per_source=True), tmp_path / "apart")
     together = simulate(network, listed_as(network, per_source=False), tmp_path / "together")

@@ -84,6 +84,17 @@ def test_bad_inventories(saved, rows, message):
         read_inventory(saved("router,address,rate,burst\n" + rows))
 
 
+def test_the_inventory_can_say_that_a_budget_is_for_each_source(saved):
+    rows = "a,2001:db8::a,10,6,", "a,2001:db8::b,,, TRUE", "b,2001:db8::c,,,no", "c,2001:db8::d,,,"
+    header = "router,address,rate,burst,Per_Source\n"
+    routers = read_inventory(saved(header + "\n".join(rows)))
+    assert [each.per_source for each in routers] == [True, False, False]
+    with pytest.raises(InputError, match="per_source 'maybe' is neither true nor false"):
+        read_inventory(saved(header + "a,2001:db8::a,,,maybe"))
+    with pytest.raises(InputError, match="already has another per_source"):
+        read_inventory(saved(header + "a,2001:db8::a,,,1\na,2001:db8::b,,,0"))
+
+
 def test_the_inventory_can_say_where_a_router_lies(saved):
     content = """router,address,rate,burst,Toward,After
         slow,2001:db8::a,1,1,"3fff:1::/32, 192.0.2.0/24 3fff:2::1/32",Core  1

@@ -23,7 +23,7 @@ enum {
     BOUNCES_PER_TURN = 4,
     MOST_BOUNCES = 64
 };
-enum { MOST_SENT = 1 << 18, MOST_SILENT = 1 << 15, MOST_LOGGED = 1 << 21 };
+enum { MOST_SENT = 1 << 18, MOST_SILENT = 1 << 15, MOST_LOGGED = 1 << 22 };
 enum { LIVE = 1, ALIAS = 2, ECHO = 8, SEEKING = 16, DIVERTED = 64, WARY = 128 };
 enum { COPY = -2, ECHOED = -3 };
 
@@ -115,7 +115,7 @@ typedef struct {
 } Index;
 
 typedef struct {
-    PyObject_HEAD PyObject *interfaces, *hops, *detour, *gates, *to_serve, *to_review, *watched;
+    PyObject_HEAD PyObject *interfaces, *hops, *detour, *gates, *to_serve, *to_review, *watched, *inlets;
     double first_rate, memory_s, window_s, hop_spacing_s;
     double scouting, tightness, frail_slot_s, until, answering, order;
     long long serial, logged, swept;

@@ -5,6 +5,7 @@
 /* Replies that were not paid for in full are a rush, if so many of a router's room come within
  * the time that its bucket takes to fill. */
 #define FILLING_SLOTS 0.6 /* for each of them */
+#define OWN_HOPS 2 /* of a vantage, whose replies may not pass its firewall */
 #define RUSH_PART 0.7
 #define WIDE_RUSH 9 /* at least, or a few tight routers would keep stopping a whole fleet */
 
@@ -307,6 +308,9 @@ static void settle(Scheduler *sched, Client *client, const Answer *answer, const
         if (claim) check_chances(claim, router);
         if (router) pay_for(sched, router, claim, entry_of(&entries, router)->chance, now);
         int failed = interface && hear(sched, interface, claim, answer);
+        int is_afar = claim && answer->delay_s && claim->hop_limit > OWN_HOPS;
+        Interface *inlet = is_afar ? inlet_of(sched, claim) : NULL;
+        if (inlet) inlet->replies++, log_reply(sched, inlet, claim, answer);
         if (claim) count_at_hop(sched, claim->hop_limit, claim, router);
         if (claim) count_at_hop(sched, ANY_HOP, claim, router && router->is_adrift ? router : NULL);
         if (claim && interface && interface->router->is_shadow)
@@ -446,7 +450,7 @@ TYPE(Client, client_free, NULL, OBJECT(Client, slots), OBJECT(Client, waits), NU
      NUMBER(Client, queue_lead_s), FLAG(Client, gone));
 TYPE(Scheduler, sched_free, sched_methods, OBJECT(Scheduler, interfaces), OBJECT(Scheduler, gates),
      OBJECT(Scheduler, to_serve), OBJECT(Scheduler, to_review), OBJECT(Scheduler, watched), OBJECT(Scheduler, hops),
-     OBJECT(Scheduler, detour), NUMBER(Scheduler, answering), NUMBER(Scheduler, first_rate),
+     OBJECT(Scheduler, inlets), OBJECT(Scheduler, detour), NUMBER(Scheduler, answering), NUMBER(Scheduler, first_rate),
      NUMBER(Scheduler, scouting), NUMBER(Scheduler, tightness), NUMBER(Scheduler, frail_slot_s),
      NUMBER(Scheduler, hop_spacing_s), NUMBER(Scheduler, memory_s), NUMBER(Scheduler, window_s),
      NUMBER(Scheduler, until));

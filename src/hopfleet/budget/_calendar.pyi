@@ -71,6 +71,7 @@ class Scheduler:
 
     interfaces: dict[Address, Interface]  # none may ever leave it
     hops: list[Account]  # by hop limit; charged for routers that are unknown or unsettled
+    inlets: list[Interface]  # by vantage; see `policers.Policers`
     detour: Account  # for whoever may answer all the DIVERTED claims
     answering: float  # interfaces
     # Further accounts to charge beside a router, by a claim's vantage and flags.

@@ -89,6 +89,11 @@ static double slots_at_hop(const Scheduler *sched, const Outlook *o, const Accou
            sched->scouting * o->doubt / (tried * tried * tried);
 }
 
+static Interface *inlet_of(const Scheduler *sched, const Claim *claim) {
+    int is_known = claim->vantage < PyList_GET_SIZE(sched->inlets);
+    return is_known ? (Interface *)PyList_GET_ITEM(sched->inlets, claim->vantage) : NULL;
+}
+
 /* Every timeline that a claim needs now, and what it costs there. */
 static int price(Scheduler *sched, const Claim *claim, double now, Entries *entries) {
     const Outlook *o = &claim->outlook;
@@ -135,6 +140,8 @@ static int price(Scheduler *sched, const Claim *claim, double now, Entries *entr
         /* A vantage meets all of a router's egresses at one hop. */
         *place_s = larger(*place_s, smaller(in_pieces, 1) * borne_s);
     }
+    const Interface *inlet = inlet_of(sched, claim);
+    if (inlet && inlet->router->limited) add_shared(entries, (PyObject *)inlet->router, 1, 2);
     if (claim->flags & DIVERTED && now < claim->order + DIVERTED_S)
         add_shared(entries, sched->detour, 1, 2);
     if (o->joined) {

@@ -59,8 +59,8 @@ class Calendar:
         self._served_at, self._was_busy = 0.0, False
         self._remembered = 0
         self._scheduler = scheduler = Scheduler()
-        self.learner = Learner(self.routers, scheduler.replies_of)
-        scheduler.interfaces = self.routers
+        self.learner = Learner(self.routers, len(job.vantages), scheduler.replies_of)
+        scheduler.interfaces, scheduler.inlets = self.routers, self.learner.policers.inlets
         scheduler.hops, scheduler.detour = [Account() for _ in range(256)], Account()
         scheduler.gates, scheduler.window_s = self._gates, WINDOW_S
         scheduler.to_serve, scheduler.to_review, scheduler.watched = [], [], []

@@ -58,6 +58,8 @@ def explain(
         needed[kind, np.isclose(rates, rate)] = min(nats, NATS)
     while sure.sum() >= SURE_MISSES:
         scopes = _scopes(probes)
+        if _spares_others(probes, missed):
+            scopes = {Kind.UNREACHABLES: scopes[Kind.UNREACHABLES]}
         fits = [
             (*fit, kind)
             for kind, rows in scopes.items()
@@ -79,13 +81,17 @@ def explain(
     return found
 
 
-def has_outrun(replies: Probes, kind: Kind, rate: float) -> bool:
-    """Whether no such bucket could have given these."""
+def has_outrun(replies: Probes, kind: Kind, rate: float, known: float = 0.0) -> bool:
+    """Whether no such limit could have given these. `known` is a `depth` that it has shown."""
+    return depth(replies, kind, rate) >= max(float(_largest_burst(np.array(rate))), 2 * known)
+
+
+def depth(replies: Probes, kind: Kind, rate: float) -> float:
+    """The most tokens that they would have had in use."""
     probes, rates = replies.copy(), np.array([rate])
     probes = probes[_by_arrival(probes, replies)]
     probes = probes[_scopes(probes)[kind]]
-    in_use = _in_use(probes, np.arange(len(probes)), kind, rates)
-    return bool((in_use >= _largest_burst(rates)).any())
+    return float(_in_use(probes, np.arange(len(probes)), kind, rates).max(initial=0))
 
 
 def _is_among(replies: Probes, at: float, vantage: int) -> bool:
@@ -107,6 +113,13 @@ def _scopes(probes: Probes) -> dict[Kind, Rows]:
         Kind.SOURCE: np.argsort(probes["vantage"], kind="stable"),
         Kind.TOTAL: np.arange(len(probes)),
     }
+
+
+def _spares_others(probes: Probes, missed: Mask) -> bool:
+    """Whether only Unreachables are missed, though many other errors were asked for meanwhile."""
+    is_near = probes["at"] >= probes["at"][missed].min() - BASELINE_S
+    refused, missed = probes["refused"][is_near] != 0, missed[is_near]
+    return bool(refused[missed].all() and -missed.sum() * np.log(refused.mean()) > NATS / 3)
 
 
 def _in_use(probes: Probes, replies_before: Rows, kind: Kind, rates: Reals) -> Reals:

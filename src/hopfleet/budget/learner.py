@@ -7,9 +7,11 @@ import numpy as np
 
 from hopfleet.budget import drops
 from hopfleet.budget._calendar import Account, Interface
-from hopfleet.budget.limits import Limit, Limits, bucket
+from hopfleet.budget.limits import MOST_PATIENCE, Limit, Limits, bucket
 from hopfleet.budget.misses import Misses
+from hopfleet.budget.policers import Policers
 from hopfleet.budget.routers import PUSHED_REPLIES, Router, Routers
+from hopfleet.budget.throttles import Throttle, Throttles
 from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.bookings import Miss
 from hopfleet.core.findings import LimitKind as Kind
@@ -18,8 +20,10 @@ from hopfleet.core.findings import LimitRow
 FITTED_REPLIES = 512  # of a router, by which its misses are judged
 REST_S, FIRST_REST = 1.0, 8  # after so many misses; each further rest takes twice as many
 TIGHT_SHARE = 0.002  # of the routers, from which on any other may be tight too
+MISLED = 2  # listed routers with a limit, from which on any other listed one may have one too
 SETBACK = 20  # of the replies by which a router earns its share where some are tight, for a miss
 RESTORED_PATIENCE = 200  # at least
+TESTED_PATIENCE_S = 120  # for a limit that only a test has shown, whose rate is rough
 SHARED = 1.6  # times one's share, for all pieces with one limit that may be one router
 UNEXPLAINED = 24  # misses among three times as many probes, which loss does not come to
 ODDS_NATS = 4.0  # by which a limit that other routers have must be likelier than not
@@ -30,10 +34,16 @@ MOST_SHARES = {Kind.TOTAL: 0.05, Kind.SOURCE: 0.05, Kind.UNREACHABLES: 1.0}
 class Learner:
     """`replies_of` gives so many of an interface's latest replies, as `drops.PROBE`."""
 
-    def __init__(self, routers: Routers, replies_of: Callable[[Interface, int], bytes]) -> None:
+    def __init__(
+        self, routers: Routers, vantages: int, replies_of: Callable[[Interface, int], bytes]
+    ) -> None:
         self.changed: list[LimitRow] = []  # for the shards
         self._routers, self._log, self._misses = routers, replies_of, Misses()
+        self._throttles = Throttles(routers, self._misses, replies_of)
+        self.policers = Policers(routers, vantages, self._misses, replies_of)
+        self.policers.on_suspected, self.policers.on_proved = self._acquit, self._revoke
         self._limits: dict[Address, Limits] = {}
+        self._misled: set[Address] = set()  # of those, the listed ones
         self._told: dict[tuple[Address, Kind], Limit] = {}
         self._common: Counter[tuple[Kind, float]] = Counter()  # how many routers have each
         self._suspects: dict[Kind, set[Address]] = {kind: set() for kind in Kind}
@@ -63,6 +73,8 @@ class Learner:
         rates = router.limits.rates if router.limits else {}
         if router.source_pace and Kind.SOURCE not in rates:
             gates.append(self._gate(router, bucket(Kind.SOURCE, vantage), Kind.SOURCE, np.inf))
+        if router.is_throttled and (throttle := self._throttles.of[router]).holds(vantage):
+            gates.append(throttle.gate)
         for kind, rate in rates.items():
             if kind is Kind.UNREACHABLES and not may_refuse:
                 continue
@@ -74,7 +86,10 @@ class Learner:
 
     def take_misses(self, misses: list[Miss]) -> None:
         due = {self._router(self._again.pop()): None} if self._again else {}
-        for miss in misses:
+        self.policers.tick()
+        for throttle in self._throttles.cured():
+            self._keep(throttle)
+        for miss in filter(self.policers.take, misses):
             self._missed[(router := self._router(miss[0])).identity] += 1
             if self._routers.is_wary and 0 < router.pushed < PUSHED_REPLIES:
                 router.pushed = max(router.pushed - SETBACK, 0)
@@ -138,10 +153,48 @@ class Learner:
             for piece in pieces:
                 if own_kinds := {k: found[k] for k in self._misses.kinds(piece) if k in found}:
                     self._learn(piece, own_kinds)
-        elif not router.limits:
+        elif router.limits and router.limits.on_trial:
+            if len(self._misses.of(own)) >= FIRST_REST:
+                self._learn(own, router.limits.on_trial)  # it has failed, whatever the cause
+        elif not (router.is_throttled or self._throttle(router) or router.limits):
             self._rest(router)
-        elif router.limits.on_trial and self._misses.sure(own) >= FIRST_REST:
-            self._learn(own, router.limits.on_trial)  # it has failed, whatever the cause
+
+    def _throttle(self, router: Router) -> bool:
+        """Whether a test begins."""
+        if throttle := self._throttles.due(self._worst(router.addresses)):
+            if held := router.limits and router.limits.rates.get(throttle.kind):
+                throttle.backoff.rate = min(throttle.backoff.rate, held / 2)
+            self._throttles.begin(throttle)
+        return bool(throttle)
+
+    def _keep(self, throttle: Throttle) -> None:
+        """Asking less has ended the misses."""
+        kind, rate = throttle.kind, throttle.backoff.rate
+        for router in dict.fromkeys(map(self._router, throttle.addresses)):
+            own = [each for each in throttle.addresses if self._router(each) is router]
+            limits = router.limits or Limits(own[0])
+            limits.hold(kind, Limit(rate, min(round(TESTED_PATIENCE_S * rate), MOST_PATIENCE)))
+            self._note_evidence(limits, router.addresses, {kind: rate})
+            self._impose(router, limits)
+
+    def _note_evidence(
+        self, limits: Limits, addresses: list[Address], found: dict[Kind, float]
+    ) -> None:
+        limits.witnesses = Counter(miss[2] for miss in self._misses.of(addresses) if miss[-1])
+        replies = self._replies_of(addresses)
+        limits.depths |= {kind: drops.depth(replies, kind, rate) for kind, rate in found.items()}
+
+    def _acquit(self, vantage: int) -> None:
+        self._throttles.cancel(vantage)
+        self._misses.acquit(vantage, self.policers.missed_at(vantage))
+
+    def _revoke(self, _: int) -> None:
+        """The limits that policed vantages have taught."""
+        policed = self.policers.rates
+        for limits in [*self._limits.values()]:
+            if 2 * sum(limits.witnesses[each] for each in policed) > limits.witnesses.total():
+                limits.lift(Kind)
+                self._impose(self._router(limits.address), limits)
 
     def _as_others(self, router: Router) -> dict[Kind, float]:
         """The commonest limit, where limits are common, for one that goes on missing without it.
@@ -216,13 +269,20 @@ class Learner:
         limits = router.limits or Limits(self._worst(addresses)[0])
         missed_at = max(at for _, at, *_ in self._misses.of(addresses))
         if limits.learn(found, self._routers.now, missed_at):
+            self._note_evidence(limits, addresses, found)
+            if router.is_throttled:
+                self._throttles.end(self._throttles.of[router])
             self._impose(router, limits)
         if len(self._told) >= self._again_at:
             self._again, self._again_at = sorted(self._suspects[Kind.TOTAL]), 2 * len(self._told)
 
-    def _outrun(self, addresses: Iterable[Address], rates: dict[Kind, float]) -> list[Kind]:
-        replies = self._replies_of(addresses)
-        return [kind for kind, rate in rates.items() if drops.has_outrun(replies, kind, rate)]
+    def _outrun(
+        self, addresses: Iterable[Address], rates: dict[Kind, float], limits: Limits | None = None
+    ) -> list[Kind]:
+        replies, depths = self._replies_of(addresses), limits.depths if limits else {}
+        return [
+            k for k, rate in rates.items() if drops.has_outrun(replies, k, rate, depths.get(k, 0))
+        ]
 
     def _follow(self, routers: Iterable[Router]) -> None:
         """Give each the limits of the interfaces that it has now."""
@@ -241,7 +301,7 @@ class Learner:
     def _extend(self, router: Router, limits: Limits) -> None:
         """Interfaces that have outrun all the limits are another router's, whatever ties them."""
         held = [each for each in router.addresses if each in limits.held]
-        outrun = self._outrun(router.addresses, limits.rates)
+        outrun = self._outrun(router.addresses, limits.rates, limits)
         is_part = 0 < len(held) < len(router.addresses) and not self._routers.are_listed(held)
         if len(outrun) == len(limits.rates) and is_part:
             self._routers.set_apart(held)
@@ -263,6 +323,9 @@ class Learner:
         if not limits.standing:
             del self._limits[limits.address]
         known = len(self._routers.by_identity) + len(self._routers.unmet)
+        is_listed = limits.standing and self._router(limits.address).name
+        (self._misled.add if is_listed else self._misled.discard)(limits.address)
+        self._routers.doubts_inventory = len(self._misled) >= MISLED
         self._routers.is_wary = len(self._limits) > TIGHT_SHARE * known
         for kind in Kind:
             if (limit := limits.standing.get(kind)) != self._told.get((limits.address, kind)):

@@ -16,6 +16,7 @@ from hopfleet.core.findings import LimitKind as Kind
 # Replies that others had to wait behind: before a trial, in seconds of the limit; before each
 # further doubling; and at most.
 PATIENCE_S, TRIAL_PATIENCE, MOST_PATIENCE = 600, 40, 60_000
+TRIAL_S = 10
 LEASED_S = 0.5  # for which earlier slots still run
 REVISED_S = 5.0  # for which the same drops may yet be explained by another kind of limit
 
@@ -35,6 +36,8 @@ class Limits:
     def __init__(self, address: Address) -> None:
         self.address = address
         self.held: set[Address] = set()  # the interfaces that they apply to
+        self.witnesses: Counter[int] = Counter()  # the vantages whose sure misses taught them
+        self.depths: dict[Kind, float] = {}  # the most tokens that were seen in use
         self.standing: dict[Kind, Limit] = {}  # what a later round starts with
         self.rates: dict[Kind, float] = {}  # in force: higher during a trial
         self._learned_at: dict[Kind, float] = {}
@@ -77,6 +80,8 @@ class Limits:
     def absorb(self, other: "Limits") -> None:
         """Of another piece of the router. Where they differ, drops will correct the laxer."""
         self.held |= other.held
+        self.witnesses += other.witnesses
+        self.depths = other.depths | self.depths
         both = [*self.standing.items(), *other.standing.items()]
         for_each = {limit.rate for kind, limit in both if kind is Kind.SOURCE}
         self.lift(Kind)
@@ -88,7 +93,9 @@ class Limits:
         """Whether a reply raises one of the limits that probes wait for."""
         for kind in binding:
             self._waited[own := bucket(kind, vantage)] += 1
-            patience = TRIAL_PATIENCE if kind in self.on_trial else self.standing[kind].patience
+            rate, patience = self.standing[kind]
+            if kind in self.on_trial:  # long enough to use up a window
+                patience = max(TRIAL_PATIENCE, round(TRIAL_S * rate))
             if self._waited[own] >= patience:
                 self.rates[kind] *= 2
                 self._waited.clear()

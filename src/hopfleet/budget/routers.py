@@ -50,7 +50,7 @@ class Router(Account):
     __slots__ = (
         *("addresses", "gates", "hosted", "hosted_by", "identity", "pushed", "reviewed"),
         *("is_located", "standing", "known_since", "limits", "name", "pace", "remembered"),
-        *("counted", "source_pace"),
+        *("counted", "is_throttled", "source_pace"),
     )
 
     family: "Family"
@@ -69,6 +69,7 @@ class Router(Account):
         self.hosted: tuple[Router, ...] = ()  # that may be pieces of it
         self.hosted_by: Router | None = None
         self.limits: Limits | None = None
+        self.is_throttled = False
         self.gates: dict[Hashable, Account] = {}  # None is for Echoes
 
     @property
@@ -84,7 +85,7 @@ class Router(Account):
     @property
     def has_limits(self) -> bool:
         """Besides its budget for all errors, as configured."""
-        return bool(self.source_pace or (self.limits and self.limits.rates))
+        return bool(self.source_pace or self.is_throttled or (self.limits and self.limits.rates))
 
     def configured(self, kind: Kind) -> Pace:
         """What a limit of that kind must lie below."""
@@ -104,7 +105,7 @@ class Routers(dict[Address, Interface]):
         self.now = self._opened_at = now
         self.by_identity: dict[Address, Router] = {}
         self.hottest_s = 0.0
-        self.is_wary = False
+        self.is_wary = self.doubts_inventory = False
         self._hottest: Router | None = None
         self._blocks: dict[bytes, Interface] = {}
         self._vicinities: defaultdict[tuple[Address, float], Account] = defaultdict(Account)
@@ -294,7 +295,7 @@ class Routers(dict[Address, Interface]):
         if router.replies:
             self._tightness = max(self._tightness, router.tightness)
         self.set_pace(router, full)
-        if self.is_wary and not (router.name or full is not router.pace):
+        if self.is_wary and full is router.pace and (self.doubts_inventory or not router.name):
             router.slot_s /= min(WARY_PART + router.pushed / PUSHED_REPLIES, 1)
 
     def _allow(self, router: Router) -> None:

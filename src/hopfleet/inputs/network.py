@@ -33,7 +33,10 @@ _INVENTORY = {
     "burst": ("burst size",),
     "toward": ("towards",),
     "after": (),
+    "per source": ("persource", "per vantage"),
 }
+_TRUTHS = dict.fromkeys(["true", "yes", "y", "1", "x"], True)
+_TRUTHS |= dict.fromkeys(["false", "no", "n", "0"], False)
 # NetBox's `Parent` is an address's device, but an interface's parent interface. Its `Name` may be
 # an interface's. LibreNMS's `ip` is the address by which a device is polled.
 _INVENTORY_SPARE = (
@@ -86,6 +89,7 @@ def read_inventory(path: Path, default: Budget | None = None) -> tuple[Router, .
     default = default or Budget()
     owners: dict[Address, str] = {}
     limits: dict[tuple[str, str], float] = {}
+    per_source: dict[str, bool] = {}
     spellings: dict[str, str] = {}
     shifted: dict[tuple[str, str], int] = {}  # lines whose limit may be in the wrong column
     prefixes: dict[str, dict[Prefix, None]] = {}
@@ -100,7 +104,7 @@ def read_inventory(path: Path, default: Budget | None = None) -> tuple[Router, .
             if _LIMIT_WORD.search(heading):
                 raise ValueError(f"name the column {heading!r} rate or burst, or unlike both")
             source.notes[f"columns not read as rate or burst ({', '.join(table.ignored)})"] += 1
-        for cell, text, rate, burst, toward, after in table.rows():
+        for cell, text, rate, burst, toward, after, apart in table.rows():
             if is_export and not (cell + rate + burst).strip() and _is_unassigned(table):
                 source.notes["addresses skipped that belong to no device"] += 1
                 continue
@@ -116,6 +120,11 @@ def read_inventory(path: Path, default: Budget | None = None) -> tuple[Router, .
                     raise ValueError(f"router {name!r} already has the {column} {earlier:g}")
                 if not value and table.separator == "\t" and _number_follows(table, column):
                     shifted.setdefault((name, column), source.position)
+            if apart := apart.strip():
+                if (is_apart := _TRUTHS.get(apart.lower())) is None:
+                    raise ValueError(f"per_source {quote(apart)} is neither true nor false")
+                if per_source.setdefault(name, is_apart) != is_apart:
+                    raise ValueError(f"router {name!r} already has another per_source")
             if is_export and not text.strip():
                 source.notes["rows without an address skipped"] += 1
                 bare.setdefault(name, source.position)
@@ -173,7 +182,12 @@ def read_inventory(path: Path, default: Budget | None = None) -> tuple[Router, .
 
     return tuple(
         Router(
-            name, tuple(own), budget(name), (*prefixes.get(name, ()),), (*follows.get(name, ()),)
+            name,
+            tuple(own),
+            budget(name),
+            (*prefixes.get(name, ()),),
+            (*follows.get(name, ()),),
+            per_source.get(name, False),
         )
         for name, own in interfaces.items()
     )

@@ -30,6 +30,7 @@ class Liaison:
         self._posted: deque[News] = deque(maxlen=REPEATED_ITEMS)
         self._offer: Sequence[Row] = ()  # the last, which another shard may await however old it is
         self._sighted = 0  # interfaces that the keeper has been told of
+        self._troubles: dict[int, str] = {}
         self._last: Report | None = None
 
     def announce(self, saved: Mapping[str, Sequence[Row]], noted_at: float | None = None) -> None:
@@ -73,8 +74,13 @@ class Liaison:
         gauges.loads_s |= advice.heat
         gauges.hottest_s = max(advice.hottest_s, SHORTEST_ROUND_S)
         gauges.take_limits(advice.limits, moved)
-        while gauges.missed:
-            prober.note("missed", *gauges.missed.pop())
+        for vantage in self._troubles.keys() | advice.troubles.keys():
+            prober.attendance.flag(vantage, "misses", advice.troubles.get(vantage))
+        self._troubles = advice.troubles
+        for router, vantage in gauges.missed:
+            if vantage not in self._troubles:
+                prober.note("missed", router, vantage)
+        gauges.missed.clear()
         if self._index == 0:
             for row in moved.items():
                 prober.note("identities", *row)

@@ -50,6 +50,7 @@ class Advice(msgspec.Struct, kw_only=True):
     sightings: list[tuple[Address, int]] = []  # for the shard that resolves aliases
     hosts: list[tuple[Address, Address]] = []  # for shard 0 to save
     loads: list[RouterLoad] | None = None  # of the hottest routers, for shard 0 to show
+    troubles: dict[int, str] = {}  # vantages whose misses are their own, and why
     current: bool = False  # no more news is waiting
     all_traced: bool = False
 

@@ -1,0 +1,146 @@
+"""Routers under a `Backoff`, whose misses no replay has explained."""
+
+from collections import Counter, deque
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass, field
+from statistics import median
+
+import numpy as np
+
+from hopfleet.budget._calendar import Account, Interface
+from hopfleet.budget.backoff import EXCESS, USUAL_PART, Backoff, Sample, Verdict
+from hopfleet.budget.drops import PROBE
+from hopfleet.budget.misses import Misses
+from hopfleet.budget.routers import Router, Routers
+from hopfleet.core.addresses import Address
+from hopfleet.core.findings import LimitKind as Kind
+
+SAMPLED_REPLIES = 2_048
+LEAST_SURE = 6
+MOST = 0.9  # of the misses, which make a limit one for that vantage or for Unreachables
+LOOK_S = 1.0
+FIRST_TESTS, RECENT_TESTS = 2, 15
+LOSS_MARGIN, MOST_LOST = 1.6, 1.0
+FUTILE_GROWTH = 2  # times as many misses bring the next test
+
+
+@dataclass(eq=False)
+class Throttle:
+    addresses: list[Address]  # that missed
+    kind: Kind
+    backoff: Backoff
+    part: float  # of the probes at its gate, which the limit counts
+    is_pool: bool = False  # they may be one router with the configured budget
+    gate: Account = field(default_factory=Account)
+    held: list[Router] = field(default_factory=list)
+
+    def holds(self, vantage: int) -> bool:
+        return self.kind is not Kind.SOURCE or vantage in self.backoff.vantages
+
+
+class Throttles:
+    def __init__(
+        self, routers: Routers, misses: Misses, replies_of: Callable[[Interface, int], bytes]
+    ) -> None:
+        self.of: dict[Router, Throttle] = {}
+        self._routers, self._misses, self._log = routers, misses, replies_of
+        self._open: list[Throttle] = []
+        self._futile: Counter[Address] = Counter()
+        # Misses for each reply that asking less did not end: by address, and in the latest tests.
+        self._lost: dict[Address, float] = {}
+        self._losses = deque([0.0] * FIRST_TESTS, RECENT_TESTS)
+        self._tested_at: dict[Address, float] = {}
+        self._look_at = -np.inf
+
+    def due(self, addresses: list[Address]) -> Throttle | None:
+        """The test that their misses call for."""
+        excess = EXCESS * FUTILE_GROWTH ** max(self._futile[each] for each in addresses)
+        if self._misses.lately(addresses) < excess or self._misses.sure(addresses) < LEAST_SURE:
+            return None
+        sample = self._sample(addresses)
+        since = max(self._tested_at.get(each, -np.inf) for each in addresses)
+        probes, missed = sample.only(is_new := sample.probes["at"] > since)
+        if not missed.any():
+            return None
+        vantages, refused = sample.probes["vantage"], sample.probes["refused"] != 0
+        scopes = {
+            Kind.UNREACHABLES: refused,
+            Kind.SOURCE: vantages == np.bincount(probes["vantage"][missed]).argmax(),
+            Kind.TOTAL: np.ones_like(refused),
+        }
+        kind, scope = next(it for it in scopes.items() if it[1][is_new][missed].mean() >= MOST)
+        if not (trouble := sample.only(scope & is_new).trouble(excess, self._usual(addresses))):
+            return None
+        backoff = Backoff(sample.only(scope), trouble, self._routers.now)
+        meanwhile = scope[sample.probes["at"] >= trouble.probes["at"][0]]
+        return Throttle(addresses, kind, backoff, meanwhile.mean() if scope is refused else 1)
+
+    def begin(self, throttle: Throttle) -> None:
+        self._open.append(throttle)
+        self._hold(throttle)
+
+    def cured(self) -> Iterator[Throttle]:
+        """End the tests that have a verdict. Call often."""
+        if (now := self._routers.now) < self._look_at:
+            return
+        self._look_at = now + LOOK_S
+        for throttle in [*self._open]:
+            sample = self._sample(throttle.addresses)
+            if throttle.kind is Kind.UNREACHABLES:
+                sample = sample.only(sample.probes["refused"] != 0)
+            if (verdict := throttle.backoff.verdict(sample, now)) is Verdict.OPEN:
+                is_usual = throttle.backoff.odds < self._usual(throttle.addresses)
+                (self.end if is_usual else self._hold)(throttle)
+                continue
+            self.end(throttle)
+            if verdict is not Verdict.UNTRIED:
+                self._losses.append(throttle.backoff.lost)
+            if verdict is Verdict.CURED:
+                yield throttle
+            else:
+                self._futile.update(throttle.addresses)
+                self._lost |= dict.fromkeys(throttle.addresses, throttle.backoff.lost)
+
+    def end(self, throttle: Throttle) -> None:
+        self._open.remove(throttle)
+        self._tested_at |= dict.fromkeys(throttle.addresses, self._routers.now)
+        self._release(throttle, throttle.held)
+
+    def cancel(self, vantage: int) -> None:
+        """That vantage's own test would end their misses too."""
+        for throttle in [it for it in self._open if vantage in it.backoff.vantages]:
+            self.end(throttle)
+
+    def _usual(self, addresses: list[Address]) -> float:
+        """The misses for each reply that loss explains, there or in most places."""
+        there = min(max(self._lost.get(each, 0) for each in addresses), MOST_LOST)
+        return max(LOSS_MARGIN * max(there, min(median(self._losses), MOST_LOST / 2)), USUAL_PART)
+
+    def _hold(self, throttle: Throttle) -> None:
+        """Identities change, and so may the rate."""
+        routers = self._routers
+        held = [*dict.fromkeys(routers[each].router for each in throttle.addresses)]
+        self._release(throttle, set(throttle.held) - set(held))
+        rate = throttle.backoff.rate / throttle.part
+        routers.set_pace(throttle.gate, routers.learned(rate, held[0].pace))
+        throttle.held = held
+        for router in held:
+            if self.of.setdefault(router, throttle) is throttle and not router.is_throttled:
+                router.is_throttled = True
+                routers.review(router)
+
+    def _release(self, throttle: Throttle, routers: Iterable[Router]) -> None:
+        for router in routers:
+            if self.of.get(router) is throttle:
+                del self.of[router]
+                router.is_throttled = False
+                self._routers.review(router)
+
+    def _sample(self, addresses: list[Address]) -> Sample:
+        """As far back as both its replies and its misses are known."""
+        logs = [self._log(self._routers[each], SAMPLED_REPLIES) for each in addresses]
+        parts = [np.frombuffer(each, PROBE) for each in logs]
+        replies, (misses, since) = np.concatenate(parts), self._misses.recent(addresses)
+        cut = [part["at"].min() for part in parts if len(part) == SAMPLED_REPLIES]
+        since = max([since, *cut, replies["at"].min(initial=np.inf) - 0.001])
+        return Sample.of(replies[replies["at"] > since], misses[misses["at"] > since])
