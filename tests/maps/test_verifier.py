@@ -4,6 +4,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from hopfleet.core.findings import Ending
+from hopfleet.core.probes import Outcome
 from hopfleet.maps import render
 from hopfleet.maps.explain import detailed_route
 from hopfleet.topology.ends import Basis
@@ -58,3 +59,41 @@ def test_a_loop_that_reads_in_two_ways_is_ambiguous_and_no_outage(tmp_path):
     sketch.add("ends", 1, Ending.INCONCLUSIVE, 0, 0, 0, None, Basis.AMBIGUOUS, 5, 6)
     assert not sketch.build(tmp_path).manifest.partial
     assert ends_of(tmp_path)[1] == ("ambiguous", None, [ip(5), ip(6)])
+
+
+@pytest.mark.parametrize("is_outdated", [False, True])
+def test_a_reply_from_beyond_refutes_an_end_whenever_it_came(tmp_path, is_outdated):
+    sketch = Sketch(2)
+    sketch.probe(1, 0, [7, 2, 3, 4, 5], flow=9, time=1.7e9)
+    if is_outdated:
+        for table in "outdated", "retraced":
+            sketch.add(table, 0, 4)
+    for each in range(2):
+        sketch.route(0, each, [1, 2, 3], time=1.7e9 + 50)
+    sketch.build(tmp_path)
+    assert ends_of(tmp_path) == [("unstable", None, [ip(3), ip(5)]), (None, ip(3), [])]
+
+
+def test_the_targets_own_answer_refutes_a_refusal(tmp_path):
+    sketch = Sketch(1)
+    sketch.route(0, 0, [1, 2, 3], Ending.UNREACHABLE, time=1.7e9)
+    sketch.hop(0, 0, 9, "2001:db8:1::1", outcome=Outcome.REACHED, time=1.7e9 + 50)
+    sketch.build(tmp_path)
+    assert ends_of(tmp_path) == [("unstable", None, [ip(3)])]
+
+
+@pytest.mark.parametrize(
+    "paths",
+    [
+        [[1, 2, 3], [1, 6, 7, 8]],  # per-packet branches of two lengths
+        [[1, None, 3, 2]],  # the same, where the router is known to come first
+        [[1, 2, 3, 4, 3, 4]],  # a loop that passed
+    ],
+)
+def test_a_reply_from_further_away_need_not_be_from_beyond(tmp_path, paths):
+    sketch = Sketch(1)
+    sketch.route(0, 0, [1, 2, 3], time=1.7e9)
+    for path in paths:
+        sketch.probe(1, 0, path, flow=9, time=1.7e9)
+    sketch.build(tmp_path)
+    assert ends_of(tmp_path) == [(None, ip(3), [])]

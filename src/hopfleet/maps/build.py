@@ -19,6 +19,7 @@ from hopfleet.maps.building import compact, spines
 from hopfleet.maps.building.branching.learning import with_branches
 from hopfleet.maps.building.common_sources import CommonSources
 from hopfleet.maps.building.compact import AddressBook
+from hopfleet.maps.building.contradictions import Contradictions
 from hopfleet.maps.building.delays import LateSenders, with_delays
 from hopfleet.maps.building.displacements import newcomers, redealt, unbalanced, without_displaced
 from hopfleet.maps.building.ends import verified_ends, verify_trees
@@ -39,7 +40,7 @@ from hopfleet.maps.building.shortfalls import withdraw_short_ends
 from hopfleet.maps.building.spill import Spill
 from hopfleet.maps.building.tails import TargetAnswers
 from hopfleet.maps.building.targets import withdraw_proxied_arrivals, withdraw_replies_past_targets
-from hopfleet.maps.building.verifier import lossy_starts, verified_links
+from hopfleet.maps.building.verifier import Turns, lossy_starts, verified_links
 from hopfleet.maps.building.watching import with_traces
 from hopfleet.maps.checksums import write_checksums
 from hopfleet.maps.course import course_of
@@ -98,13 +99,11 @@ def build(
             requests, others = Requests(book, len(job.vantages)), selection.read(selection.others)
             sources.hear(others)
             requests.hear_others(others)
+            contradictions = Contradictions(found, job, book)
+            hearers = own, sources, late, targets, requests, contradictions
+            turns = Turns(found, book, contradictions.is_doubted)
             tally = write_hops(
-                out_dir,
-                selection,
-                book,
-                labels,
-                found,
-                [own.hear, sources.hear, late.hear, targets.hear, requests.hear],
+                out_dir, selection, book, labels, found, [each.hear for each in hearers], turns
             )
         found["aliases"] = sources.corroborated()
         seconds, sent = selection.seconds
@@ -123,7 +122,7 @@ def build(
         if cancelled:
             withdraw_lifted_blocks(bare.prefixes, job)
         is_timed = bool(np.isfinite(seconds).any())  # or an earlier release's, with other proofs
-        bare = verified_ends(bare, found, is_timed=is_timed, cancelled=cancelled)
+        bare = verified_ends(bare, found, contradictions, is_timed=is_timed, cancelled=cancelled)
         is_restless = is_timed and verify_trees(bare.prefixes, found)
         proofs = tally.proofs if is_timed else np.append(tally.proofs, noted)
         links = verified_links(bare.links, proofs)

@@ -31,6 +31,13 @@ def outdated_ids(outdated: pa.Table, prefixes: int) -> Array:
     return since
 
 
+def are_due(found: Findings, prefixes: int) -> Array:
+    """By prefix, whether it was known to need tracing again. One more value is for NONE."""
+    since, until = (outdated_ids(found[name], prefixes) for name in ("outdated", "retraced"))
+    is_due: Array = since > until
+    return is_due
+
+
 class Outdated:
     """The results from before a route change or an outage, which say nothing of their paths."""
 

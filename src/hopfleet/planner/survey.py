@@ -195,7 +195,7 @@ class Survey:
         await self._read_now()
         silences = self._rechecks.finish(), self._gaps.checks.finish()
         replies = self._strays.ask_again(), self._repairs.find_displaced()
-        await self._prober.tasks.gather([*silences, *replies])
+        await self._prober.tasks.gather([*silences, *replies, self.census.closing.finish()])
 
     async def _prove(self) -> None:
         await self._read_now()
@@ -214,6 +214,7 @@ class Survey:
     def _read(self, batch: Findings) -> None:
         self._ledger.read(batch)
         self._gaps.read(batch)
+        self.census.closing.read(batch)
         if aliases := batch.get("aliases"):  # the keeper passes on only other shards'
             self.follow("aliases", [tuple(row.values()) for row in aliases.to_pylist()])
         if ends := batch.get("ends"):

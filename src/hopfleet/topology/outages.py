@@ -23,6 +23,11 @@ def due(first: Value) -> Value:
     return first + OUTAGE_S
 
 
+def closing(first: Value) -> Value:
+    """The soonest time for a last look at an end, by which a router may have restarted."""
+    return due(due(first))
+
+
 def has_lasted(first: Value, last: Value) -> Value:
     """Whether what probes met at these two times, with no reply between to contradict it, has
     outlasted an outage. A time that is not known is NaN, and proves nothing."""

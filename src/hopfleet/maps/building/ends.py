@@ -10,12 +10,20 @@ from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, to_numpy
 from hopfleet.maps.bases import graded
-from hopfleet.maps.hops import outdated_ids
+from hopfleet.maps.building.contradictions import Contradictions
+from hopfleet.maps.hops import are_due
 from hopfleet.maps.labels import is_traced
 from hopfleet.topology.ends import Basis
 
 
-def verified_ends(index: ix.Index, found: Findings, *, is_timed: bool, cancelled: bool) -> ix.Index:
+def verified_ends(
+    index: ix.Index,
+    found: Findings,
+    contradictions: Contradictions,
+    *,
+    is_timed: bool,
+    cancelled: bool,
+) -> ix.Index:
     """It spoils the original. Results that have no times are an earlier release's."""
     prefixes, saved = index.prefixes, index.bases
     unheard = is_traced(prefixes.ending) & (prefixes.last_hop != NONE) & ~_heard(index, is_timed)
@@ -23,9 +31,10 @@ def verified_ends(index: ix.Index, found: Findings, *, is_timed: bool, cancelled
     prefixes.ending[(saved.basis == Basis.AMBIGUOUS) & (prefixes.ending == Ending.INCONCLUSIVE)] = (
         Ending.AMBIGUOUS
     )
-    may_pass, is_due = _may_pass(prefixes, found), _are_due(prefixes, found)
+    may_pass, is_due = _may_pass(prefixes, found), are_due(found, len(prefixes.key))
     if is_timed or cancelled:
-        _withhold(index, is_due[:-1] & may_pass, np.full_like(prefixes.last_hop, NONE))
+        is_refuted, rival = contradictions.rivals(index.addresses.router)
+        _withhold(index, is_refuted | is_due[:-1] & may_pass, rival)
     if cancelled:  # these keep the last router that has answered so far
         stale = _are_stale(prefixes, is_due)
         unproved = (stale | may_pass & ~_settled(prefixes, found)) & is_traced(prefixes.ending)
@@ -36,7 +45,7 @@ def verified_ends(index: ix.Index, found: Findings, *, is_timed: bool, cancelled
 def verify_trees(prefixes: ix.Prefixes, found: Findings) -> bool:
     """Withdraw those that were due to be traced again, as their paths may mix two states. Whether
     any traced prefix has lost its paths."""
-    stale = _are_stale(prefixes, _are_due(prefixes, found))
+    stale = _are_stale(prefixes, are_due(found, len(prefixes.key)))
     stale &= is_traced(prefixes.ending) & (prefixes.tree != NONE)
     prefixes.tree[stale] = NONE
     return bool(stale.any())
@@ -86,13 +95,6 @@ def _settled(prefixes: ix.Prefixes, found: Findings) -> Array:
     for some, value in zip(*found["settled"].columns, strict=True):
         is_settled[some.values.to_numpy()] = value.as_py()
     return is_settled
-
-
-def _are_due(prefixes: ix.Prefixes, found: Findings) -> Array:
-    """By prefix, whether it was known to need tracing again. One more value is for NONE."""
-    since, until = (outdated_ids(found[k], len(prefixes.key)) for k in ("outdated", "retraced"))
-    is_due: Array = since > until
-    return is_due
 
 
 def _are_stale(prefixes: ix.Prefixes, is_due: Array) -> Array:

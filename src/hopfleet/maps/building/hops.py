@@ -126,11 +126,12 @@ def write_hops(
     labels: Labels,
     found: Findings,
     listeners: Sequence[Callable[[pa.Table], None]],
+    turns: Turns,
 ) -> Tally:
-    """The `listeners` get the results of each part too."""
+    """The `listeners` get the results of each part first."""
     folder = map_dir / HOPS
     folder.mkdir(exist_ok=True)
-    outdated, turns = Outdated(found, len(labels.prefixes)), Turns(found, book)
+    outdated = Outdated(found, len(labels.prefixes))
 
     def write(n: int) -> _Part:
         hops = _recognise_hosts(selection.read(selection.parts[n]), found["expiring"])
@@ -367,7 +368,7 @@ def _write_part(
         kept = blank._replace(key=earlier.key[sure], weight=earlier.weight[sure])
         sightings = merge([sightings, kept])
     proving = purpose != Purpose.SAMPLE
-    turned = turns.unproved(heard.take(proving), prefix[proving])
+    turned = turns.unproved(heard.take(proving), prefix[proving], is_old[proving])
     is_alias = purpose == Purpose.ALIAS
     arrived = mapping & (shown == Outcome.REACHED)
     sample = table.filter(purpose == Purpose.SAMPLE)

@@ -24,10 +24,12 @@ def verified_links(links: ix.Links, proofs: Array) -> ix.Links:
 
 
 class Turns:
-    """A flow that comes back to a router, toward a prefix that does not loop, has met a loop that
-    passed. Its way back is no link, though it held for as long as a proof takes."""
+    """A flow that comes back to a router, toward a prefix that does not end in that loop, has met
+    one that passed. Its way back is no link, though it held for as long as a proof takes."""
 
-    def __init__(self, found: Findings, book: AddressBook) -> None:
+    def __init__(self, found: Findings, book: AddressBook, is_doubted: Array) -> None:
+        """`is_doubted` is by prefix, and up to date for the results that it is given."""
+        self._is_doubted = is_doubted
         prefix, ending = (to_numpy(found["ends"][name]) for name in ("prefix", "ending"))
         rows = last_rows(prefix.astype(np.int64))
         self._straight = prefix[rows][ending[rows] < Ending.LOOP]
@@ -35,20 +37,37 @@ class Turns:
         self._ends = ix.pair_key(prefix, book.ids(found["ends"]["last_hop"]))[rows]
         self._recurring = book.ids(found["stand_ins"]["shown"])
 
-    def unproved(self, heard: Answers, prefix: Array) -> Array:
+    def unproved(self, heard: Answers, prefix: Array, is_old: Array) -> Array:
         """The keys of the pairs whose proof rests on such replies."""
         back = _comebacks(heard)
-        back = back[np.isin(prefix[back], self._straight)]
-        back = back[~np.isin(heard.responder[back], self._recurring)]
-        back = back[~np.isin(ix.pair_key(prefix[back], heard.responder[back]), self._ends)]
+        key = ix.pair_key(prefix[back], heard.responder[back])
+        stands = ~np.isin(prefix[back], self._straight) & np.isin(key, key[~is_old[back]])
+        stands |= np.isin(key, self._ends)
+        stands &= ~self._is_doubted.take(prefix[back], mode="clip")
+        back = back[~stands & ~np.isin(heard.responder[back], self._recurring)]
         if not len(back):
             return np.zeros(0, np.int64)
+        back = np.union1d(back, _in_later_turns(heard, prefix, back))
         rest = heard._replace(responder=heard.responder.copy())
         rest.responder[back] = NO_HOP
         rows = np.flatnonzero(np.isin(heard.flow, heard.flow[back]))
         with_them, without = (proved(sight(each.take(rows))[0]) for each in (heard, rest))
         found: Array = np.setdiff1d(with_them, without)
         return np.setdiff1d(found, proved(sight(rest)[0])) if len(found) else found
+
+
+def _in_later_turns(heard: Answers, prefix: Array, back: Array) -> Array:
+    """The rows of other flows in those loops, which were asked only far out. A vantage's flows
+    differ in length too, so between them only a second turn tells."""
+    rows = np.flatnonzero(np.isin(heard.responder, heard.responder[back]))
+    view = np.unique(ix.pair_key(heard.vantage[rows], heard.responder[rows]), return_inverse=True)[
+        1
+    ]
+    nearest, hop = np.full(len(rows), 255), heard.hop[rows]
+    np.minimum.at(nearest, view, hop)
+    rows = rows[hop >= nearest[view] + 2 * SHORTEST_TURN]
+    key, looped = (ix.pair_key(prefix[each], heard.responder[each]) for each in (rows, back))
+    return np.compress(np.isin(key, looped), rows)
 
 
 def _comebacks(heard: Answers) -> Array:

@@ -14,6 +14,7 @@ from hopfleet.planner.blocks import by_last_hop
 from hopfleet.planner.census.appeals import Appeals
 from hopfleet.planner.census.asker import Context
 from hopfleet.planner.census.block import Block
+from hopfleet.planner.census.closing import Closing
 from hopfleet.planner.census.descents import Descents
 from hopfleet.planner.census.inheritance import Inheritance
 from hopfleet.planner.census.vantages import Vantages
@@ -52,6 +53,7 @@ class Census:
         self._recalled: dict[int, Callable[..., Work[None]]] = {}  # runs a block of the last map
         self._inherited = Inheritance(saved)
         self.appeals = Appeals(self._context, saved, self._inherited.ends)
+        self.closing = Closing(self._context, saved)
         self.vantages.on_reply = self.appeals.hear
         is_resumed = self._inherited.ends and "searched" in saved
         rows = saved["searched"].column(0).to_pylist() if is_resumed else ()

@@ -1,0 +1,55 @@
+"""Outages that outlast the second look, and routes that come and go. None leaves a false end."""
+
+import pytest
+
+from hopfleet.core.probes import Outcome
+from hopfleet.lab.emulator import Routers
+from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.lab.emulator.tables import Fate
+from tests.support.scripted import Round
+
+FATES = [Fate.DARK, Fate.ANSWERS, Fate.LATE_UNREACHABLE, Fate.LOOP]
+KINDS = ["hole", "no route", "loop"]
+HOP = 4  # of `agg`
+
+
+def play(monkeypatch, out, kind, prefixes, is_down, seed=0, hop=HOP):
+    """While it `is_down`, by the round's seconds, probes toward these get no further than `hop`."""
+    drawing = Drawing(seed=seed).sites("core agg# pop# edge#", 2, 8, FATES)
+    network, draft = drawing.network(), Routers.draft
+    space = {network.target(prefix, 0)[:8] for prefix in prefixes}
+
+    def disturbed(self, vantage, method, target, label, ports, hop_limit, sent_s):
+        def ask(hops):
+            return draft(self, vantage, method, target, label, ports, hops, sent_s)
+
+        answer = ask(hop_limit)
+        # The audit asks at time 0 how paths truly end.
+        is_on = sent_s > 0 and is_down(sent_s - self._began_s)
+        if not (is_on and target[:8] in space and hop_limit > hop):
+            return answer
+        if kind == "loop":
+            return ask(hop - (hop_limit - hop) % 2)
+        if kind == "no route" and (answer := ask(hop)):
+            answer.outcome, answer.quoted_hop_limit = Outcome.UNREACHABLE, hop_limit - hop + 1
+            return answer
+        return None
+
+    monkeypatch.setattr(Routers, "draft", disturbed)
+    return Round(network, network.job(), out, drawing.names, limit_s=3000)
+
+
+@pytest.mark.parametrize("prefixes", [[4], range(8)], ids=["one", "a site"])
+@pytest.mark.parametrize("kind", KINDS)
+def test_an_outage_that_outlasts_the_second_look_is_no_end(monkeypatch, tmp_path, kind, prefixes):
+    result = play(monkeypatch, tmp_path, kind, prefixes, lambda at_s: at_s < 75)
+    assert result.check_promises().score.targets.last_hops.share == 1
+
+
+@pytest.mark.parametrize(("down_s", "period_s"), [(30, 90), (20, 41)])
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_route_that_flaps_leaves_no_false_end(monkeypatch, tmp_path, kind, down_s, period_s):
+    result = play(monkeypatch, tmp_path, kind, range(8), lambda s: (s - 3) % period_s < down_s, 1)
+    assert result.run.finished and result.score.targets.false_last_hops == 0
+    reasons = [row["reason"] for row in result.rows("destinations")]
+    assert set(reasons[:8]) <= {None, "unstable"} and not any(reasons[8:])
