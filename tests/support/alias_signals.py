@@ -56,7 +56,7 @@ class World:
         self.rng, self.loss, self.path_mtu_s = random.Random(seed), loss, path_mtu_s
         self.now = 0.0
         self.sent = []
-        self.rows = []
+        self.rows, self.readings = [], []
         self.dead = set()  # vantages
         self._told = {}
         self._echo_s, self._free_at = 1 / echo_rate, {}  # each router's budget, and its next slot
@@ -92,6 +92,9 @@ class World:
             self._free_at[router] = at + self._echo_s
         self.after(at - self.now, arrive)
         return future
+
+    def save(self, result, reading):
+        self.readings.append((result.target, len(self.readings), *reading))
 
     def sleep(self, seconds):
         future = Future()

@@ -27,6 +27,9 @@ class Prober(Protocol):
     def vantage_for(self, address: Address) -> int:
         """One that has seen the address, and has an agent if any such does."""
 
+    def save(self, result: Result, reading: Reading) -> None:
+        """Put a fragment id on record, for the map's builder to check."""
+
 
 class Retries:
     """Whether second tries pay. Many routers never give a signal, and loss looks the same."""
@@ -93,7 +96,8 @@ async def read_id(prober: Prober, address: Address, vantage: int) -> Reading | N
     result = await _send(prober, Method.BIG_ECHO, address, vantage)
     if result is None or result.outcome != Outcome.REACHED or result.fragment_id is None:
         return None
-    return Reading(result.fragment_id, asked, prober.now)
+    prober.save(result, reading := Reading(result.fragment_id, asked, prober.now))
+    return reading
 
 
 async def induce_id(prober: Prober, address: Address) -> tuple[int, Reading | None]:

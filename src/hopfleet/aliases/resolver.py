@@ -1,6 +1,7 @@
 """Confirmed aliases, found by probing each address once, the hottest first."""
 
 import heapq
+from collections import deque
 from collections.abc import Callable, Iterator, Mapping
 from typing import TypeAlias
 
@@ -18,6 +19,7 @@ Emit: TypeAlias = Callable[[Address, int, Address | None], None]
 MAX_WORKERS = 4096  # each takes a few seconds over an address
 MAX_HINTS = 16  # for each address
 MAX_SUSPECTS = 3  # tested after each hint
+RETEST_S = 120.0  # after a tie; whatever kept two counters in step has then passed
 
 
 class Resolver:
@@ -37,6 +39,8 @@ class Resolver:
         self._adoption: Task[None] | None = None
         self._hints: dict[Address, list[Address]] = {}
         self._hinted: dict[Address, None] = {}  # done, but a hint may have led somewhere new
+        self._ties: deque[tuple[float, Address, Address]] = deque()  # by counters, and since when
+        self._retests: dict[Address, list[Address]] = {}  # of those that are due
 
     def add(self, address: Address, heat: float) -> None:
         """An address has been seen, or has grown hotter."""
@@ -55,6 +59,7 @@ class Resolver:
             self._hire()
         if alias is not None and not signals & Signals.COMMON_SOURCE:
             self._unread.pop(address, None)  # the alias stands for it
+            self._ties.append((self._prober.now, address, alias))
         self._waiting.pop(address, None)
         self._begun.add(address)
         self._done.add(address)
@@ -82,9 +87,25 @@ class Resolver:
             del hints[:-MAX_HINTS]
         self._follow_later(a)
 
+    def retest(self, *, is_closing: bool) -> None:
+        """Test the ties again that are old enough, or all once the round has nothing else left."""
+        is_last = is_closing and self.idle
+        while self._ties and (is_last or self._ties[0][0] + RETEST_S <= self._prober.now):
+            _, address, alias = self._ties.popleft()
+            self._retests.setdefault(alias, []).append(address)
+            self._hire()
+
     @property
     def idle(self) -> bool:
         return not self._workers
+
+    @property
+    def is_finished(self) -> bool:
+        return self.idle and not self._ties
+
+    def _tie(self, address: Address, signals: int, alias: Address) -> None:
+        self._emit(address, signals, alias)
+        self._ties.append((self._prober.now, address, alias))
 
     def _leads(self, address: Address) -> Iterator[Address]:
         """Hints, and theirs in turn, since an identity's addresses are all hinted to one."""
@@ -105,18 +126,20 @@ class Resolver:
     async def _work(self) -> None:
         if self._adoption:
             await self._adoption
-        while self._unread or self._queue or self._hinted:
+        while self._unread or self._queue or self._hinted or self._retests:
             if self._unread:
                 address, _ = self._unread.popitem()
                 _, alias = await self._by_counter(address)
                 if alias is not None:
-                    self._emit(address, Signals.COUNTER, alias)
+                    self._tie(address, Signals.COUNTER, alias)
             elif self._queue:
                 _, address = heapq.heappop(self._queue)
                 if self._waiting.pop(address, None) is not None:
                     await self._resolve(address)
-            else:
+            elif self._hinted:
                 await self._follow_hints(self._hinted.popitem()[0])
+            else:
+                await self._speedtrap.retest(*self._retests.popitem())
         self._workers -= 1
 
     async def _resolve(self, address: Address) -> None:
@@ -129,8 +152,10 @@ class Resolver:
         common = source not in (None, address)
         if common:
             self._emit(address, signals | Signals.COMMON_SOURCE, source)
-        if alias is not None or not common:
-            self._emit(address, signals, alias)
+        if alias is not None:
+            self._tie(address, signals, alias)
+        elif not common:
+            self._emit(address, signals, None)
         self._done.add(address)
         self._follow_later(address)
         if alias is not None:
@@ -139,14 +164,14 @@ class Resolver:
     async def _follow_hints(self, address: Address) -> None:
         for suspect in self._speedtrap.suspects(address, self._leads(address))[:MAX_SUSPECTS]:
             if await self._speedtrap.compare(address, suspect):
-                self._emit(address, Signals.COUNTER, suspect.address)
+                self._tie(address, Signals.COUNTER, suspect.address)
         await self._meet_rivals(address)
 
     async def _meet_rivals(self, address: Address) -> None:
         while rivals := self._speedtrap.rivals(address):
             for rival in rivals[:MAX_SUSPECTS]:
                 if await self._speedtrap.compare(address, rival):
-                    self._emit(address, Signals.COUNTER, rival.address)
+                    self._tie(address, Signals.COUNTER, rival.address)
 
     async def _source(self, address: Address) -> Address | None:
         source = await error_source(self._prober, address)

@@ -122,6 +122,19 @@ class Speedtrap:
                 return False
             return await self._confirm(counter, lead, suspect, await self._read(suspect))
 
+    async def retest(self, address: Address, aliases: list[Address]) -> None:
+        """Read the others between two readings of the one. That leaves no room for a second
+        counter's ids, and the map's builder then parts them."""
+
+        async def read(each: Address) -> None:
+            if counter := self._counters.get(each):
+                await self._read(counter)
+            else:  # a predecessor has tied it
+                await self._reread(each, None)
+
+        for wave in [address], aliases, [address]:
+            await self._tasks.gather(map(read, wave))
+
     async def _confirm(
         self, one: Counter, lead: Reading, other: Counter, reading: Reading | None
     ) -> bool:
@@ -193,9 +206,12 @@ class Speedtrap:
             self._table.record(counter, reading)
         return reading
 
-    async def _reread(self, address: Address, vantage: int) -> tuple[int, Reading | None]:
+    async def _reread(self, address: Address, vantage: int | None) -> tuple[int, Reading | None]:
         """A reply may be lost, the agent gone, or the path MTU forgotten."""
-        reading = await read_id(self._prober, address, vantage)
+        if vantage is None:
+            vantage, reading = await induce_id(self._prober, address)
+        else:
+            reading = await read_id(self._prober, address, vantage)
         for _ in range(REREADS):
             if reading is None:
                 vantage, reading = await induce_id(self._prober, address)

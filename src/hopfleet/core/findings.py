@@ -244,6 +244,10 @@ SCHEMAS: dict[str, pa.Schema] = {
     "missed": _schema(address=ADDRESS, vantage=_U16),
     # What alias probes showed. `alias` is a confirmed alias, or null.
     "aliases": _schema(address=ADDRESS, signals=_U8, alias=ADDRESS),
+    # It gave this `id` to the result `probe`, between these times.
+    "fragment_ids": _schema(
+        address=ADDRESS, probe=pa.int64(), id=_U32, asked=pa.float64(), answered=pa.float64()
+    ),
 }
 
 # What a round that is traced again has to prove again. Ends and trees are replaced as it goes.

@@ -24,6 +24,7 @@ from hopfleet.maps.building.delays import LateSenders, with_delays
 from hopfleet.maps.building.displacements import newcomers, redealt, unbalanced, without_displaced
 from hopfleet.maps.building.ends import verified_ends, verify_trees
 from hopfleet.maps.building.estimate import estimate
+from hopfleet.maps.building.fragment_ids import without_refuted_ties
 from hopfleet.maps.building.hops import Tally, find_witnesses, write_hops
 from hopfleet.maps.building.links import judge, lasted_gaps, noted_links, unsettled_gaps
 from hopfleet.maps.building.loads import Requests
@@ -105,9 +106,10 @@ def build(
             tally = write_hops(
                 out_dir, selection, book, labels, found, [each.hear for each in hearers], turns
             )
-        found["aliases"] = sources.corroborated()
+        readings = found.pop("fragment_ids")
+        found["aliases"] = without_refuted_ties(sources.corroborated(), readings, book)
         seconds, sent = selection.seconds
-        del selection, sources, others
+        del selection, sources, readings, others
         found.update(zip(NUMBERED_AHEAD, map(pa.table, numbered), strict=True))
         bare, identity = _index(job, found, tally, book, pool, aside)
         listed = with_listed_locals(bare.addresses, job.inventory)

@@ -4,6 +4,7 @@ from collections import Counter, deque
 from collections.abc import Iterable
 from random import Random
 
+from hopfleet.aliases.counters import Reading
 from hopfleet.aliases.positions import LANDMARKS
 from hopfleet.aliases.resolver import Resolver
 from hopfleet.core.addresses import BLOCK_BYTES, Address, is_identity
@@ -53,7 +54,7 @@ class Aliasing:
 
     @property
     def idle(self) -> bool:
-        return self._resolver.idle and not self._locating
+        return self._resolver.is_finished and not self._locating
 
     def follow(self, advice: Advice) -> None:
         if advice.keeper != self._keeper:  # it knows no places, and tells all sightings again
@@ -77,6 +78,7 @@ class Aliasing:
         for address, identity in advice.identities.items():
             if address != identity:
                 self._resolver.hint(address, identity)
+        self._resolver.retest(is_closing=advice.all_traced and advice.current)
 
     def _locate_later(self, address: Address) -> None:
         for echo in ((address, landmark) for landmark in range(LANDMARKS)):
@@ -92,6 +94,9 @@ class Aliasing:
         if vantage is None or not lessor.is_alive(vantage):
             return self._random.choice(lessor.alive or [0])
         return vantage
+
+    def save(self, result: Result, reading: Reading) -> None:
+        self._prober.note("fragment_ids", result.target, result.id, *reading)
 
     async def ask(
         self, method: Method, address: Address, vantage: int, hop_limit: int
