@@ -34,7 +34,7 @@ def _out_of_order(counter: Array, probe: Array, ids: Array, asked: Array, answer
     )
     # Each counter's times lie above all those before, so that one running maximum serves them all.
     shift = rank * (answered.max(initial=0) - (began := asked.min(initial=np.inf)) + 1) - began
-    is_early = answered + shift < np.maximum.accumulate(asked + shift)
+    is_early = (answered + shift)[1:] <= np.maximum.accumulate(asked + shift)[:-1]
     is_again = (np.diff(rank) == 0) & (value[1:] == value[:-1])
     is_again &= np.diff(probe[order]) != 0  # rows may repeat
-    return np.append(counter[is_early], counter[1:][is_again])
+    return np.compress(is_early | is_again, counter[1:])
