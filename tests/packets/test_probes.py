@@ -62,7 +62,7 @@ def test_too_big_quotes_the_reply_that_a_big_echo_draws():
 @pytest.mark.parametrize("method", TRACING)
 def test_a_flow_keeps_every_field_that_balancers_hash(method):
     def hashed(data):
-        return data[:7] + data[8:46]
+        return data[:4] + data[6:7] + data[8 : 44 if method is Method.UDP else 46]  # no lengths
 
     probes = [packet(method, 11, hop, tag) for hop, tag in [(1, 1), (2, 999), (30, MAX_TAG)]]
     assert len({hashed(each) for each in probes}) == 1

@@ -18,7 +18,7 @@ from scapy.layers.l2 import GRE, Ether
 from scapy.layers.vxlan import VXLAN
 
 from hopfleet.core import addresses
-from hopfleet.core.probes import Outcome
+from hopfleet.core.probes import Method, Outcome, Probe
 from hopfleet.packets import wire
 from hopfleet.packets.probes import build
 from hopfleet.packets.replies import Discard
@@ -38,7 +38,6 @@ from tests.packets.test_replies import (
     probe,
     read,
 )
-from tests.support.known import known_issue
 
 ENTRY, STOP, OTHER = "2001:db8:4::1", "2001:db8:7::5e6", "2001:db8:8::5e6"
 FRAME = Ether(src="02:00:00:00:00:01", dst="02:00:00:00:00:02", type=0x86DD)
@@ -119,7 +118,12 @@ def test_a_cut_quote_matches_while_the_tag_survives(quote):
     enough = len(quote) - len(probe()) + 48
     for length in range(len(quote)):
         reply = read(error(quote[:length]))
-        assert name(reply) == NAME if length >= enough else isinstance(reply, Discard)
+        if length < enough - 8:
+            assert isinstance(reply, Discard)
+        elif length < enough:
+            assert (reply.target, reply.stub.length) == (D, len(probe()) - 40)
+        else:
+            assert name(reply) == NAME
 
 
 @pytest.mark.parametrize("stated", [16, 0])
@@ -174,6 +178,39 @@ def test_such_a_quote_of_another_programs_packet_matches_nothing():
     assert read(error(compact(probe(key=b"else")))) is Discard.FOREIGN
 
 
-@known_issue("A quote that ends before the tag")
 def test_a_router_that_answers_the_only_probe_under_way_is_not_silent():
-    assert outcomes(lambda sent: sent[:44]) != [Outcome.UNANSWERED]
+    assert outcomes(lambda sent: sent[:44]) == [Outcome.TIME_EXCEEDED]
+
+
+def answered(method, probes, quote):
+    """Those of the probes (flow, hop limit) that the agent takes the last one's quote for."""
+    bench = Bench()
+    bench.session.clock.observe(0.0, 0.0, 0.0, 0.0)
+    leases = [Probe(n, method, D, *each, 0.0, 0.2) for n, each in enumerate(probes)]
+    bench.prober.schedule(bench.session, leases)
+    while flight := bench.prober.due(0.0):
+        bench.prober.sent(flight, 0.0)
+        packet = build(A, KEY, flight.probe, flight.tag)
+    bench.prober.receive(read(error(quote(packet))), 0.1)
+    return [probes[id] for id, _ in bench.outcomes]
+
+
+@pytest.mark.parametrize("method", TRACING)
+@pytest.mark.parametrize("hop", range(1, 11))
+@pytest.mark.parametrize(
+    "quote",
+    [
+        lambda sent: sent[:40],
+        lambda sent: sent[:47],
+        lambda sent: sent[:40].ljust(128, b"\0"),
+        lambda sent: b"\x60\0\0\0" + sent[4:46],
+    ],
+    ids=["header", "half_a_tag", "padded", "label_erased"],
+)
+def test_a_quote_without_a_tag_finds_its_flow_and_hop_limit(method, hop, quote):
+    others = [(flow, h) for flow in (3, 4) for h in range(1, 11) if (flow, h) != (4, hop)]
+    assert answered(method, [*others, (4, hop)], quote) == [(4, hop)]
+
+
+def test_a_quote_that_fits_syns_to_two_hops_answers_neither():
+    assert answered(Method.TCP, [(3, 2), (3, 13)], lambda sent: sent[:40]) == []

@@ -113,7 +113,10 @@ def test_other_messages_are_no_hops():
 @pytest.mark.parametrize("length", [68, 50, 48, 44, 40, 0])
 def test_short_quotes_match_while_the_tag_survives(method, length):
     reply = read(error(probe(method)[:length]))
-    assert name(reply) == NAME if length >= 48 else reply == Discard.UNMATCHABLE
+    if length >= 40:
+        assert name(reply) == NAME if length >= 48 else (reply.target, reply.tag) == (D, 0)
+    else:
+        assert reply == Discard.UNMATCHABLE
 
 
 def test_a_short_quote_may_be_padded():

@@ -15,8 +15,8 @@ from hopfleet.agent.troubles import Troubles
 from hopfleet.core.addresses import Address
 from hopfleet.core.probes import SLOT_WIDTH_S, Outcome, Probe, Result
 from hopfleet.packets.headers import UNNAMED
-from hopfleet.packets.probes import MAX_TAG, flow_port
-from hopfleet.packets.replies import Reply
+from hopfleet.packets.probes import MAX_TAG, flow_label, flow_port, length
+from hopfleet.packets.replies import Reply, Stub
 
 REMEMBER_S = 20.0  # after its wait ends, so that a late error is still charged to its router
 MAX_PROBES = 600_000  # waiting, in flight and remembered; further leases are NOT_SENT
@@ -27,7 +27,7 @@ _CONGESTION = errno.EAGAIN, errno.ENOBUFS, errno.ENOMEM
 _WINDOW_S = SLOT_WIDTH_S * (1 - MAX_DRIFT)
 
 
-class Flight(msgspec.Struct, gc=False):
+class Flight(msgspec.Struct, gc=False, eq=False):
     probe: Probe
     session: Session
     deadline: float  # the packet must not leave after this
@@ -53,6 +53,7 @@ class Prober:
         self._remembered: deque[tuple[float, Flight]] = deque()
         self._flights: dict[bytes, Flight | None] = {}  # by `_key`; None until it is sent
         self._latest: dict[int, Flight] = {}  # by tag, for quotes that do not name the target
+        self._toward: dict[Address, list[Flight]] = {}  # oldest first, for quotes without a tag
         self._deaf_at = -math.inf
         self._troubles = Troubles()
 
@@ -102,6 +103,7 @@ class Prober:
     def sent(self, flight: Flight, at: float) -> None:
         flight.sent_at = at
         self._flights[flight.key] = self._latest[flight.tag] = flight
+        self._toward.setdefault(flight.probe.target, []).append(flight)
         heappush(self._timeouts, (at + flight.probe.wait_s, next(self._order), flight))
 
     def missed(self, flight: Flight) -> None:
@@ -121,11 +123,7 @@ class Prober:
             self.missed(flight)
 
     def receive(self, reply: Reply, at: float) -> None:
-        if reply.target == UNNAMED:
-            flight = self._latest.get(reply.tag)
-        else:
-            flight = self._flights.get(_key(reply.target, reply.tag))
-        if flight is None or reply.port != flow_port(flight.probe.flow):
+        if (flight := self._match(reply)) is None:
             self.counters["foreign"] += 1
             return
         outcome, code, copies = reply.outcome, reply.code, flight.replies
@@ -164,6 +162,33 @@ class Prober:
             )
         )
 
+    def _match(self, reply: Reply) -> Flight | None:
+        if reply.stub:
+            return self._match_stub(reply, reply.stub)
+        if reply.target == UNNAMED:
+            flight = self._latest.get(reply.tag)
+        else:
+            flight = self._flights.get(_key(reply.target, reply.tag))
+        return flight if flight and reply.port == flow_port(flight.probe.flow) else None
+
+    def _match_stub(self, reply: Reply, stub: Stub) -> Flight | None:
+        """Any probe of that flow and hop limit will do. The oldest makes no round trip too short.
+        SYNs have few lengths, so those that can still draw this reply must agree on the hop."""
+        alike = [
+            flight
+            for flight in self._toward.get(reply.target, ())
+            if length(flight.probe.method, flight.probe.hop_limit) == stub.length
+            and (
+                flow_label(flight.probe.flow) == stub.flow_label
+                or flow_port(flight.probe.flow) == reply.port
+            )
+        ]
+        unanswered = [flight for flight in alike if not flight.replies]
+        awaited = [flight for flight in unanswered if not flight.reported]
+        likely = awaited or unanswered or alike
+        rivals = unanswered if unanswered and reply.outcome is Outcome.UNREACHABLE else likely
+        return likely[0] if len({flight.probe.hop_limit for flight in rivals}) == 1 else None
+
     def deafened(self, now: float) -> None:
         """The socket dropped packets before `now`, so silence proves nothing of probes so far."""
         self.counters["overflows"] += 1
@@ -186,6 +211,9 @@ class Prober:
         while remembered and remembered[0][0] < forgotten:
             flight = remembered.popleft()[1]
             del self._flights[flight.key]
+            (toward := self._toward[flight.probe.target]).remove(flight)
+            if not toward:
+                del self._toward[flight.probe.target]
             if self._latest.get(flight.tag) is flight:
                 del self._latest[flight.tag]
 

@@ -4,6 +4,9 @@ Balancers hash the addresses, the flow label and the first four transport bytes,
 identifier. All of those follow from the flow alone. The *tag* that tells probes apart lies in
 transport bytes 6 and 7, which even the shortest useful quote holds: the UDP checksum, the Echo
 sequence number, or the low half of the TCP sequence number. The agent's *key* follows it.
+
+Some routers quote less than RFC 4443 asks. So the payload length, which is in the IPv6 header,
+grows with the hop limit that the probe left with.
 """
 
 import struct
@@ -19,8 +22,7 @@ TCP_PORT = 80
 BIG_ECHO_BYTES = 1300
 
 _FIRST_PORT, _PORTS = 16384, 16384  # below the ephemeral range, so that no local socket is hit
-_ECHO_BYTES = wire.HEADER_BYTES + 8 + KEY_BYTES + 16 + 2
-_PADDING = bytes(BIG_ECHO_BYTES - _ECHO_BYTES)
+_TCP_SIZES = 11  # a SYN carries no data, and at most ten words of options
 
 
 def flow_port(flow: int) -> int:
@@ -46,18 +48,19 @@ def flow_checksum(flow: int) -> int:
 def build(source: Address, key: bytes, probe: Probe, tag: int) -> bytes:
     """The whole IPv6 packet for `probe`."""
     method, target, port = probe.method, probe.target, flow_port(probe.flow)
+    size = length(method, probe.hop_limit)
     if method == Method.UDP:
         protocol = wire.UDP
-        segment = wire.WORDS.pack(port, UDP_PORT, 8 + KEY_BYTES + 2, tag) + key
+        segment = (wire.WORDS.pack(port, UDP_PORT, size, tag) + key).ljust(size - 2, b"\0")
         segment = _balanced(source, target, protocol, segment)
     elif method == Method.TCP:
         protocol = wire.TCP
         sequence = int.from_bytes(key[:2]) << 16 | tag
-        segment = wire.tcp(source, target, (port, TCP_PORT), sequence, 0, wire.SYN)
+        segment = wire.tcp(source, target, (port, TCP_PORT), sequence, 0, wire.SYN, size)
     else:
         protocol = wire.ICMPV6
         # The target rides along because an anycast address answers from another.
-        payload = key + target + (b"" if method == Method.ICMP else _PADDING)
+        payload = (key + target).ljust(size - 10, b"\0")
         if method == Method.TOO_BIG:
             segment = _too_big(source, target, struct.pack("!HH", port, tag) + payload + bytes(2))
         else:
@@ -66,10 +69,20 @@ def build(source: Address, key: bytes, probe: Probe, tag: int) -> bytes:
     return wire.ipv6(source, target, protocol, segment, probe.hop_limit, flow_label(probe.flow))
 
 
+def length(method: Method, hop_limit: int) -> int:
+    """The Payload Length of a probe. It is even, as the word that balances a checksum must be."""
+    if method == Method.UDP:
+        return 8 + KEY_BYTES + 2 * hop_limit
+    if method == Method.TCP:
+        return 20 + 4 * ((hop_limit - 1) % _TCP_SIZES)
+    if method == Method.ICMP:
+        return 8 + KEY_BYTES + 16 + 2 * hop_limit
+    return BIG_ECHO_BYTES - wire.HEADER_BYTES
+
+
 def payload_bytes(method: Method) -> int:
-    """What follows a probe's transport header."""
-    packet = build(bytes(16), bytes(KEY_BYTES), Probe(0, method, bytes(16), 0, 1, 0.0, 0.0), 1)
-    return len(packet) - wire.HEADER_BYTES - (20 if method == Method.TCP else 8)
+    """What follows the transport header of a probe to the first hop."""
+    return length(method, 1) - (20 if method == Method.TCP else 8)
 
 
 def _balanced(source: Address, target: Address, protocol: int, segment: bytes) -> bytes:

@@ -2,6 +2,7 @@
 
 import struct
 from enum import StrEnum
+from typing import NamedTuple
 
 import msgspec
 
@@ -20,8 +21,16 @@ _ERRORS = {
 _TCP = struct.Struct("!HHIIxB")
 
 
+class Stub(NamedTuple):
+    """What names a probe in a quote that ends before its tag."""
+
+    length: int  # from its transport header on
+    flow_label: int
+
+
 class Reply(msgspec.Struct, gc=False):
-    """`target`, `port` and `tag` name the probe. The rest follows `Result`."""
+    """`target`, `port` and `tag` name the probe. With a `stub` the tag is 0, and so may the port
+    be. The rest follows `Result`."""
 
     target: Address
     port: int
@@ -33,6 +42,7 @@ class Reply(msgspec.Struct, gc=False):
     reply_hop_limit: int = 0
     fragment_id: int | None = None
     mpls_labels: tuple[int, ...] = ()
+    stub: Stub | None = None
 
 
 class Discard(StrEnum):
@@ -40,7 +50,7 @@ class Discard(StrEnum):
 
     MALFORMED = "malformed"
     FOREIGN = "foreign"  # it answers someone else's packet
-    UNMATCHABLE = "unmatchable"  # its quote ends before the tag
+    UNMATCHABLE = "unmatchable"  # its quote ends before any transport header
     UNRELATED = "unrelated"  # a reassembly timeout, a later fragment, neighbour discovery...
 
 
@@ -97,7 +107,9 @@ def _error(responder: Address, message: bytes, vantage: Address, key: bytes) -> 
         if not isinstance(name := _name(probe, key), Discard):
             # A tunnel that shows its hops counts them in its own header, and else in neither.
             hops_left = min(quote[7], probe[7])
-            return Reply(*name, _ERRORS[kind], responder, code, hops_left, mpls_labels=labels)
+            reply = Reply(*name, _ERRORS[kind], responder, code, hops_left, mpls_labels=labels)
+            reply.stub = None if reply.tag else _stub(probe)
+            return reply
         if name is Discard.UNMATCHABLE:
             verdict = name
     return verdict
@@ -108,10 +120,14 @@ def _name(quote: bytes, key: bytes) -> tuple[Address, int, int] | Discard:
     if quote[0] >> 4 != 6:
         return Discard.FOREIGN
     protocol, start, _, target = read_chain(quote)
-    if len(quote) < start + 8:
+    if len(quote) < start:
         return Discard.UNMATCHABLE
 
-    first, second, third, tag = wire.WORDS.unpack_from(quote, start)
+    first, second, third, tag = wire.WORDS.unpack(quote[start : start + 8].ljust(8, b"\0"))
+    if len(quote) < start + 8 or not quote[start + 6 :].strip(b"\0"):  # cut, or padded from there
+        if protocol not in (wire.UDP, wire.TCP, wire.ICMPV6):
+            return Discard.FOREIGN
+        return target, third if protocol == wire.ICMPV6 else first, 0
     # A quote may end, or turn to zero padding, anywhere in the key.
     keyed = key.startswith(quote[start + 8 : start + 8 + KEY_BYTES].rstrip(b"\0"))
     if protocol == wire.UDP:
@@ -121,6 +137,11 @@ def _name(quote: bytes, key: bytes) -> tuple[Address, int, int] | Discard:
     else:
         port, ours = third, keyed and protocol == wire.ICMPV6 and first == wire.ECHO_REQUEST << 8
     return (target, port, tag) if ours else Discard.FOREIGN
+
+
+def _stub(quote: bytes) -> Stub:
+    added = read_chain(quote).start - wire.HEADER_BYTES  # by routers on the way
+    return Stub(int.from_bytes(quote[4:6]) - added, int.from_bytes(quote[1:4]) & 0xFFFFF)
 
 
 def _echo(responder: Address, message: bytes, key: bytes) -> Reply | Discard:

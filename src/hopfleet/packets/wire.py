@@ -62,6 +62,9 @@ def tcp(
     sequence: int,
     acknowledged: int,
     flags: int,
+    size: int = _TCP.size,
 ) -> bytes:
-    fields = (*ports, sequence, acknowledged, 5 << 4, flags, 0xFFFF)
-    return _TCP.pack(*fields, checksum(source, destination, TCP, _TCP.pack(*fields, 0, 0)), 0)
+    """A header alone. An empty list of options fills it up to `size`."""
+    fields = (*ports, sequence, acknowledged, size // 4 << 4, flags, 0xFFFF)
+    total = checksum(source, destination, TCP, _TCP.pack(*fields, 0, 0).ljust(size, b"\0"))
+    return _TCP.pack(*fields, total, 0).ljust(size, b"\0")
