@@ -29,7 +29,7 @@ class TimedProber:
     def __init__(self, network, job, seed):
         self.tasks, self.now, self.alive = Tasks(), 0.0, list(range(len(job.vantages)))
         self.routers, self.rows = Routers(network, seed), defaultdict(list)
-        self.addresses = AddressIds()
+        self.addresses, self.flags = AddressIds(), {}
         self.kinds, self.unforeseen = Counter(), Counter()
         self.router_of, self.replied = {}, defaultdict(set)
         self._load_s, self._hottest_s = defaultdict(float), 1.0
@@ -95,6 +95,12 @@ class TimedProber:
     def note_columns(self, table, *columns):
         for row in self.addresses.rows(table, *columns):
             self.note(table, *row)
+
+    def flag(self, vantage, kind, why):
+        self.flags[vantage, kind] = why
+
+    def subscribe(self, reader):
+        """It cuts no batches."""
 
     def note(self, table, *row):
         assert len(row) == len(SCHEMAS[table])

@@ -13,12 +13,12 @@ from hopfleet.agent.clock import MAX_DRIFT
 from hopfleet.agent.session import Session
 from hopfleet.agent.troubles import Troubles
 from hopfleet.core.addresses import Address
-from hopfleet.core.probes import SLOT_WIDTH_S, Outcome, Probe, Result
+from hopfleet.core.probes import LATEST_REPLY_S, SLOT_WIDTH_S, Outcome, Probe, Result
 from hopfleet.packets.headers import UNNAMED
 from hopfleet.packets.probes import MAX_TAG, flow_label, flow_port, length
 from hopfleet.packets.replies import Reply, Stub
 
-REMEMBER_S = 20.0  # after its wait ends, so that a late error is still charged to its router
+REMEMBER_S = LATEST_REPLY_S  # after its wait ends
 MAX_PROBES = 600_000  # waiting, in flight and remembered; further leases are NOT_SENT
 MOST_COPIES = 100  # of one reply that are reported
 GATHER_S = SLOT_WIDTH_S / 2  # waking up costs far more than sending

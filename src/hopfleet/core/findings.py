@@ -28,6 +28,7 @@ class Purpose(IntEnum):
     ALIAS = 1
     SAMPLE = 2  # full traces and repeats that test the paths, and so stay out of them
     LINK = 3  # bears on links, but on no path: as past a target that is a router's own address
+    FLUKE = 4  # it was refused near its vantage and sent again, and so bears on nothing
 
 
 class Ending(IntEnum):
@@ -129,6 +130,13 @@ SCHEMAS: dict[str, pa.Schema] = {
     ),
     # Its Unreachables with this code quote a hop limit that it has already lowered.
     "lowering": _schema(address=ADDRESS, code=_U8),
+    # A router at `hop` on this vantage's way refuses it these prefixes, and has for longer than an
+    # outage lasts. Some may not have been tried, if all others of their origin were refused.
+    "cutoffs": _schema(
+        vantage=_U16, prefixes=pa.list_(_U32), responder=ADDRESS, hop=_U8, outcome=_U8, code=_U8
+    ),
+    # A refusal has taken so many `seconds`, which is longer than probes usually wait.
+    "late_refusals": _schema(target=ADDRESS, responder=ADDRESS, seconds=pa.float32()),
     # Its hosts say Time Exceeded to a probe that reaches them with a hop limit of 1.
     "expiring": _schema(prefix=_U32),
     # Its route changed in mid-round, so results up to this `id` say nothing of its path.

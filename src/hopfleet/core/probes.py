@@ -14,6 +14,7 @@ MAX_FLOW = 0xFFFF
 ADDRESS_UNREACHABLE = 3  # the code with which a router says that no host has an address
 PORT_UNREACHABLE = 4  # the code with which a host answers a UDP probe
 LONG_LOOK = 9  # unanswered hops past a router, after which a trace ends
+LATEST_REPLY_S = 40.0  # past its wait, that an agent still reports. Vendors ship up to 18 s
 TIMINGS = 8  # probes, whose quickest reply gives a watched pair its round trip
 
 # A probe leaves within this long after its slot, or not at all, by the agent's reading of the

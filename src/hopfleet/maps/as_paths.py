@@ -9,9 +9,13 @@ from hopfleet.maps.reader import Map
 
 
 def as_paths(map_: Map, prefixes: Array, paths: Array, hops: Array, addresses: Array) -> pa.Array:
-    """A list for the path to each prefix, which ends with its origin. The other three arrays have a
-    row for each hop that answers, in order."""
+    """A list for the path to each prefix, which ends with its origin unless a router in mid-path
+    refuses it. The other three arrays have a row for each hop that answers, in order."""
     stored, origins = map_.index.owners.on_paths, map_.announcements.of_targets(prefixes)
+    if len(cutoffs := map_.index.cutoffs.key):
+        last = np.flatnonzero(np.diff(paths, append=len(prefixes)))
+        is_cut = find(cutoffs, pair_key(prefixes[paths[last]], addresses[last])) != NONE
+        origins = origins * ~np.isin(np.arange(len(origins)), paths[last[is_cut]])
     asns = np.zeros((len(addresses), 2), np.uint32)
     asns[:, 1] = stored[addresses] if len(stored) else map_.asns(addresses)
     # A lent address after a silence is all that shows of the silent router's AS.

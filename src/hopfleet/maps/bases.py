@@ -5,7 +5,7 @@ import numpy as np
 from hopfleet.core.findings import Ending
 from hopfleet.maps import index as ix
 from hopfleet.maps.arcs import rows_under
-from hopfleet.maps.arrays import NONE, Array, octets
+from hopfleet.maps.arrays import NONE, Array, find, octets
 from hopfleet.maps.labels import is_traced
 from hopfleet.topology.ends import Basis
 
@@ -50,6 +50,7 @@ def _rivals(index: ix.Index) -> Array:
     sites, site = np.unique(keys, return_inverse=True)
     ends = index.onward.key[index.onward.far == NONE]
     ends = ends[~np.isin(ix.low(ends), index.stand_ins.address)]
+    ends = ends[find(index.cutoffs.key, ends) == NONE]  # others get past those
     owners, rows = rows_under(ends, ix.high(sites))
     own, other = ix.low(sites[owners]), ix.low(ends[rows])
     network = octets(index.addresses.address)[:, :NETWORK_BYTES]

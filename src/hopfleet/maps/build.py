@@ -20,6 +20,7 @@ from hopfleet.maps.building.branching.learning import with_branches
 from hopfleet.maps.building.common_sources import CommonSources
 from hopfleet.maps.building.compact import AddressBook
 from hopfleet.maps.building.contradictions import Contradictions
+from hopfleet.maps.building.cutoffs import Refused
 from hopfleet.maps.building.delays import LateSenders, with_delays
 from hopfleet.maps.building.displacements import newcomers, redealt, unbalanced, without_displaced
 from hopfleet.maps.building.ends import verified_ends, verify_trees
@@ -117,7 +118,8 @@ def build(
         noted = noted_links(found, book)
         for name in NUMBERED_AHEAD:
             del found[name]
-        bare = replace(bare, refusals=own.refusals())
+        refused = Refused(bare, found["cutoffs"], book)
+        bare = replace(bare, refusals=own.refusals(), cutoffs=refused.cutoffs)
         bare = withdraw_replies_past_targets(bare, own.past_targets())
         bare, shortfalls = withdraw_short_ends(spines.with_turn_offs(bare))
         withdraw_abandoned(bare.prefixes, found["abandoned"])
@@ -163,11 +165,12 @@ def build(
         index = without_displaced(index, np.concatenate([*displaced, *unshared]))
         if job.settings.protocol == "tcp":
             index = withdraw_proxied_arrivals(index)
-        index = with_traces(index, own.traces())
+        index = with_traces(refused.with_paths(index), own.traces())
         writing = aside.submit(write_rest)
         cut_off = shortfalls.cut_off(index, len(job.vantages))
+        lacking = cut_off, refused.whole_trees(index.prefixes), found["forgone"]
         missing = find_missing(
-            index, job.vantages, tally.probes, tally.answers, cut_off, found["forgone"], cancelled
+            index, job.vantages, tally.probes, tally.answers, *lacking, cancelled
         )
         if is_restless:
             lost = {each.name: "lost_paths" for each in job.vantages} | missing.vantages

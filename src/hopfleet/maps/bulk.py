@@ -8,7 +8,7 @@ import pyarrow as pa
 from hopfleet.maps import pieces
 from hopfleet.maps.arrays import Array, in_threads
 from hopfleet.maps.as_paths import as_paths
-from hopfleet.maps.bases import basis_words
+from hopfleet.maps.cutoffs import pair_bases
 from hopfleet.maps.inference.engine import Pairs, engine_of
 from hopfleet.maps.inference.walk import chunks
 from hopfleet.maps.paths import EVIDENCE
@@ -57,7 +57,7 @@ def json_lines(map_: Map, vantages: Array, prefixes: Array) -> Iterator[memoryvi
         index, pairs = map_.index, Pairs(vantages[chunk], prefixes[chunk])
         ends, hops = engine_of(index).json(pairs, *texts)
         buffers = map(pa.py_buffer, (_offsets(ends), hops))
-        bases = pa.array(basis_words(index.bases.basis, pairs.prefixes), pa.string())
+        bases = pa.array(pair_bases(index, pairs.vantages, pairs.prefixes), pa.string())
         return pieces.contents(
             openings.take(pairs.vantages),
             ',"prefix":',

@@ -12,6 +12,7 @@ from hopfleet.maps import index as ix
 from hopfleet.maps.answers import Hop
 from hopfleet.maps.arcs import rows_at
 from hopfleet.maps.arrays import NONE, distinct, find
+from hopfleet.maps.cutoffs import cutoff_rows
 from hopfleet.maps.labels import is_traced
 from hopfleet.maps.paths import replies_of
 from hopfleet.maps.reader import Map
@@ -56,6 +57,9 @@ def ending_of(index: ix.Index, vantage: int, prefix: int, hops: Sequence[Hop]) -
             # An earlier release kept only the tracing vantage's code.
             is_alike = each.code is None and own.ending == theirs.ending and not stops_short
             return theirs if is_alike and _is_tracers(index, prefix, each.sender) else own
+    if (row := cutoff_rows(index, np.array([vantage]), np.array([prefix]))[0]) != NONE:
+        outcome, code = index.cutoffs.outcome[row], int(index.cutoffs.code[row])
+        return _coded(ending_by(outcome, code, from_target=False, from_router=True), code)
     return traced if is_traced_alone else theirs._replace(borrowed=True)
 
 

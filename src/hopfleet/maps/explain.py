@@ -9,7 +9,8 @@ from hopfleet.maps import index as ix
 from hopfleet.maps.answers import DetailedHop, DetailedRoute, Measurement, Miss
 from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, spans
 from hopfleet.maps.as_paths import as_paths
-from hopfleet.maps.bases import basis_words, candidates_of
+from hopfleet.maps.bases import candidates_of
+from hopfleet.maps.cutoffs import pair_bases
 from hopfleet.maps.endings import ending_of, is_own_unkept
 from hopfleet.maps.inference.walk import SILENT, UNKNOWN, answering
 from hopfleet.maps.labels import ending_word, is_traced
@@ -75,7 +76,7 @@ def detailed_route(map_: Map, vantage: str, target: str, explain: bool = False) 
         slowest_hop=slowest_hop,
         as_path=passed[0].as_py(),
         borrowed=is_borrowed,
-        basis=basis_words(index.bases.basis, np.array([prefix]))[0],
+        basis=pair_bases(index, np.array([source]), np.array([prefix]))[0],
         candidates=map_.texts(candidates_of(index.bases, prefix)),
         **map_.source,
     )

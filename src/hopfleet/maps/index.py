@@ -556,10 +556,20 @@ class Taken:
 
 @dataclass(frozen=True)
 class Traces:
-    """The measured paths of watched pairs. `Index.traces` has those that leave their tree."""
+    """The measured paths of watched pairs, and those of pairs that are refused on their way.
+    `Index.traces` has those that leave their tree."""
 
     key: Array = field(default_factory=_no_rows)  # reply_key, without an outcome
     cell: Array = field(default_factory=_no_rows)  # as from `walk`
+
+
+@dataclass(frozen=True)
+class Cutoffs:
+    """Routers in mid-path that refuse a prefix, and so end the paths of some vantages to it."""
+
+    key: Array = field(default_factory=_no_rows)  # prefix, address
+    outcome: Array = field(default_factory=_no_rows)
+    code: Array = field(default_factory=_no_rows)
 
 
 @dataclass(frozen=True)
@@ -638,6 +648,7 @@ class Index:
     unsettled_gaps: UnsettledGaps = field(default_factory=UnsettledGaps)
     arrivals: Arrivals = field(default_factory=Arrivals)
     refusals: Refusals = field(default_factory=Refusals)
+    cutoffs: Cutoffs = field(default_factory=Cutoffs)
     entrances: Entrances = field(default_factory=Entrances)
     nodes: Nodes = field(default_factory=Nodes)
     arcs: Arcs = field(default_factory=Arcs)

@@ -11,7 +11,7 @@ from hopfleet.core.probes import MAX_HOP_LIMIT
 from hopfleet.maps import index as ix
 from hopfleet.maps.answers import Hop, Route, Scope, Support
 from hopfleet.maps.arrays import NONE, Array, run_starts, search, spans
-from hopfleet.maps.bases import basis_words
+from hopfleet.maps.cutoffs import pair_bases
 from hopfleet.maps.inference.engine import Pairs, engine_of, numbers
 from hopfleet.maps.inference.walk import (
     END,
@@ -100,5 +100,5 @@ def routes(
         paths = infer(map_.index, vantage_ids[chunk], prefix_ids[chunk], published=True)
         names = [map_.vantages[vantage].name for vantage in vantage_ids[chunk].tolist()]
         texts = map_.prefix_texts(prefix_ids[chunk])
-        bases = basis_words(map_.index.bases.basis, prefix_ids[chunk])
+        bases = pair_bases(map_.index, vantage_ids[chunk], prefix_ids[chunk])
         yield from map(Route, names, texts, hop_lists(map_, paths), bases)

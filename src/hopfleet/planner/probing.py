@@ -145,6 +145,9 @@ class Prober(Protocol):
     def heat(self, address: Address) -> float:
         """That, as a share of the hottest router's."""
 
+    def flag(self, vantage: int, kind: str, why: str | None) -> None:
+        """Tell the operator of a vantage's trouble, until None takes that `kind` of word back."""
+
     def note(self, table: str, *row: object) -> None:
         """Add a row to the next batch of findings."""
 

@@ -19,16 +19,18 @@ from hopfleet.shard.booker import MOST_CLAIMS, Booker
 from hopfleet.shard.copies import Copies
 from hopfleet.shard.credit import Credit
 from hopfleet.shard.discovery import DISCOVERY_S, Discovery
+from hopfleet.shard.flukes import Flukes
 from hopfleet.shard.gateways import Gateways
 from hopfleet.shard.gauges import Gauges
 from hopfleet.shard.last_hops import TightLastHops
+from hopfleet.shard.lateness import Lateness
 from hopfleet.shard.lessor import Lessor
 from hopfleet.shard.meanings import Meanings
 from hopfleet.shard.notebook import Notebook
 from hopfleet.shard.outlook import Outlook
 from hopfleet.shard.places import Places
 from hopfleet.shard.replay import Replay
-from hopfleet.shard.requests import Request
+from hopfleet.shard.requests import Request, is_late_refusal
 from hopfleet.shard.witness import Witness
 
 _NO_HOP = {  # and their counters
@@ -76,6 +78,9 @@ class Dispatcher:
             self.booker, self.gauges, self._outlook, self._discovery, now, gateways
         )
         self.attendance = Attendance(lessor, len(job.vantages), now)
+        self.flag = self.attendance.flag
+        self.lateness = Lateness(self._outlook, self.gauges, self.note)
+        self._flukes = Flukes(self._outlook, self.flag)
         self._meanings = Meanings(self)
         self.credit = Credit(self, job)
         self.has_credit = self.credit.is_left
@@ -150,7 +155,7 @@ class Dispatcher:
         while self._sleepers and self._sleepers[0][0] <= now:
             self.tasks.resolve(heapq.heappop(self._sleepers)[2], None)
         self._witness.tick(now)
-        self._unclaimed += self._discovery.tick(now)
+        self._unclaimed += self._discovery.tick(now) + self._flukes.due(now)
         while self._discovery.scouts:
             flow = self._discovery.scouts.pop()
             self.probe(flow, MAX_HOP_LIMIT, (), ("live", MAX_HOP_LIMIT), DISCOVERY_S)
@@ -178,6 +183,8 @@ class Dispatcher:
                 continue
             if self._is_too_deep(request):
                 continue
+            if late_s := self.lateness.wait_s(request):
+                request.wait_s = max(request.wait_s, late_s)
             waited_s = request.wait_s if request.wait_s > wait_s else wait_s
             if flow.vantage in lagging:
                 waited_s = max(waited_s, self.gauges.waits.wait_s(flow.vantage))
@@ -201,7 +208,14 @@ class Dispatcher:
                 self._take_failure(vantage, result)
                 continue
             self.sent += 1
-            if request := self._leased.pop(result.id, None):
+            request = self._leased.pop(result.id, None)
+            if result.outcome is Outcome.UNREACHABLE:
+                self.lateness.take(result, request.flow if request else None)
+            if request and self._flukes.doubts(request, result, self.now):
+                self._witness.take_fluke(request, result)
+                if not result.live:
+                    hops.add(vantage, NO_PREFIX, Purpose.FLUKE, result, request.step)
+            elif request:
                 flow, request.streams = request.flow, ()  # the witness keeps silent ones for long
                 self._witness.take(request, result, self.now)
                 if self._places:
@@ -230,7 +244,9 @@ class Dispatcher:
     def _take_failure(self, vantage: int, result: Result) -> None:
         self.lessor.counters[_NO_HOP[result.outcome]] += 1
         if result.outcome is Outcome.LATE:
-            self._witness.take_late(vantage, result)
+            flow = self._witness.take_late(vantage, result)
+            if is_late_refusal(result):
+                self.lateness.take(result, flow)
         elif result.outcome is Outcome.COPY:
             self._witness.take_copy(vantage, result)
             self._copies.take(result)

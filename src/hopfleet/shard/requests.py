@@ -54,6 +54,11 @@ def expired_from(flow: Flow, hop: int) -> bool:
     return Outcome.TIME_EXCEEDED in [results[at].outcome for at in results if at >= hop]
 
 
+def is_late_refusal(late: Result) -> bool:
+    """A LATE result does not say its kind, but no Time Exceeded has a code or hops to spare."""
+    return late.quoted_hop_limit > 1 or late.code != 0
+
+
 def spender(result: Result, is_to_router: bool) -> Address | None:
     """The router that spent an error. An Unreachable from the target itself is a host's, unless
     that is known as a router's address."""

@@ -105,6 +105,7 @@ class Shard:
         prober.credit.restore(tables["hops"])
         mapped = vantages_of(Map(previous, lazy=True), job) if previous and job.targets else ()
         prober.attendance.expect(tables["hops"]["vantage"].unique().to_pylist(), mapped)
+        prober.lateness.restore(tables["late_refusals"])
         prober.attendance.excuse(job.departed)
         random = Random(f"{job.settings.seed} {round} {index} {epoch}")
         crashes.give_up(prober)

@@ -15,7 +15,7 @@ from hopfleet.shard.gateways import Gateways
 from hopfleet.shard.gauges import Gauges
 from hopfleet.shard.misses import Misses
 from hopfleet.shard.outlook import SURE, Outlook
-from hopfleet.shard.requests import Request, spender
+from hopfleet.shard.requests import Request, is_late_refusal, spender
 from hopfleet.shard.shadows import Shadows
 
 LONGEST_S = 15.0  # that a silence waits for its flow to show the router before it
@@ -103,10 +103,15 @@ class Witness:
             if self._shadows.is_before_host(flow, request.hop_limit):
                 self._take_last_hop(flow, router)
 
-    def take_late(self, vantage: int, result: Result) -> None:
+    def take_fluke(self, request: Request, refusal: Result) -> None:
+        """It has cost its sender a token, and says nothing else."""
+        self._tell(request, refusal.responder, True, refusal.rtt_ms)
+
+    def take_late(self, vantage: int, result: Result) -> Flow | None:
+        """Returns its flow, unless that is forgotten."""
         self._gauges.take_late(vantage, result)
         self._misses.forget(result.id)
-        request, refused = self._forget(result), result.quoted_hop_limit > 1 or result.code != 0
+        request, refused = self._forget(result), is_late_refusal(result)
         if router := spender(result, self._outlook.is_router(result.target)):
             self._answered_late.add(result.id)
             self._gauges.count(router, vantage)
@@ -121,6 +126,7 @@ class Witness:
             self._tell(request, router, refused, result.rtt_ms)
         elif router:
             self._booker.answers.append((NO_CLAIM, router, vantage, refused, 0.0, 0, 0))
+        return request.flow if request else None
 
     def take_copy(self, vantage: int, result: Result) -> None:
         if router := spender(result, self._outlook.is_router(result.target)):

@@ -259,8 +259,9 @@ def answers_of(hops: pa.Table, responder: Array, flows: Array) -> Answers:
     is_target = to_numpy(pc.equal(hops["responder"], hops["target"]).fill_null(False))
     is_router = rules.is_hop(outcome, code, quoted) & ~is_target
     other = np.where(is_target & (outcome == Outcome.TIME_EXCEEDED), AS_TARGET, NO_HOP)
+    is_fluke = to_numpy(hops["purpose"]) == Purpose.FLUKE  # each passes for a flow of its own
     return Answers(
-        flow=(flows ^ vantage) * GOLDEN,
+        flow=(np.where(is_fluke, ids.astype(flows.dtype), flows) ^ vantage) * GOLDEN,
         vantage=vantage,
         hop=hop,
         id=ids,

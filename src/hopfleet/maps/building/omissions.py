@@ -39,10 +39,12 @@ def find_missing(
     probes: Array,
     answers: Array,
     cut_off: Array,
+    refused: Array,
     forgone: pa.Table,
     cancelled: bool,
 ) -> Missing:
-    """`probes` and `answers` count each vantage's. `cut_off` is from `Shortfalls`."""
+    """`probes` and `answers` count each vantage's. `cut_off` is from `Shortfalls`, and `refused`
+    from `Refused.whole_trees`."""
     endings = index.prefixes.ending
     reasons, counts = np.unique(endings[~is_traced(endings)], return_counts=True)
     words = (ending_word(ending, cancelled) for ending in reasons.tolist())
@@ -50,7 +52,7 @@ def find_missing(
         "no_probes": probes == 0,
         "no_reply": answers == 0,
         "no_path": _pathless(index, len(vantages)),
-        "lost_paths": _left_out(index, len(vantages), cut_off)
+        "lost_paths": _left_out(index, len(vantages), cut_off, refused)
         | _stayed_away(index, len(vantages), forgone),
     }
     fault = np.select(list(faults.values()), list(faults), "")
@@ -65,7 +67,7 @@ def find_missing(
     )
 
 
-def _left_out(index: ix.Index, vantage_count: int, cut_off: Array) -> Array:
+def _left_out(index: ix.Index, vantage_count: int, cut_off: Array, refused: Array) -> Array:
     """The vantages that never got to probe toward some tree, or failed in too many. One that hangs
     on a silent last hop fails toward that network in every round, and that is no outage."""
     prefixes, joined = index.prefixes, index.crossings.key
@@ -73,7 +75,7 @@ def _left_out(index: ix.Index, vantage_count: int, cut_off: Array) -> Array:
     bases = distinct(np.where(prefixes.base[trees] == NONE, trees, prefixes.base[trees]))
     entered = np.bincount(ix.low(joined[np.isin(ix.high(joined), bases)]), minlength=vantage_count)
     wanted = ix.pair_key(bases[:, None], np.flatnonzero(entered < len(bases))).ravel()
-    lacking = wanted[find(joined, wanted) == NONE]
+    lacking = wanted[(find(joined, wanted) == NONE) & (find(refused, wanted) == NONE)]
     start, is_tried = (
         ix.reply_key(ix.high(lacking), ix.low(lacking), 0, 0),
         np.zeros(len(lacking), bool),
@@ -82,7 +84,7 @@ def _left_out(index: ix.Index, vantage_count: int, cut_off: Array) -> Array:
         is_tried |= search(keys, start + (1 << 16)) > search(keys, start)
     was_away = np.bincount(ix.low(lacking[~is_tried]), minlength=vantage_count) > 0
 
-    lost = np.append(lacking, cut_off)
+    lost = np.append(lacking, cut_off[find(refused, cut_off) == NONE])
     share = np.bincount(ix.low(lost), minlength=vantage_count) / max(len(bases), 1)
     networks = count_networks(index, ix.low(lost), ix.high(lost), vantage_count)
     left_out: Array = (

@@ -91,7 +91,9 @@ def _are_dropped(index: ix.Index, ends: Array) -> Array:
     prefixes, router = index.prefixes, index.addresses.router
     tree, at = ix.high(ends), router[ix.low(ends)]
     is_odd = ~_are_last_hops(index, ix.low(ends))
-    is_odd &= prefixes.ending[tree] != Ending.UNREACHABLE
+    is_odd &= (prefixes.ending[tree] != Ending.UNREACHABLE) & (
+        find(index.cutoffs.key, ends) == NONE
+    )
     counts = count_networks(index, at[is_odd], tree[is_odd], len(router))
     dropped: Array = is_odd & (counts[at] >= LEAST_NETWORKS)
     return dropped

@@ -57,12 +57,21 @@ def with_traces(index: ix.Index, traces: Mapping[int, list[Result]]) -> ix.Index
     )
     return replace(
         index,
-        traces=ix.Traces(key[leaves > 0], cell[leaves > 0]),
-        watched=ix.Traces(key, cell),
+        traces=_over(index.traces, key[leaves > 0], cell[leaves > 0]),
+        watched=_over(index.watched, key, cell),
         watched_ends=ix.WatchedEnds(pairs, *columns),
         target_times=ix.TargetTimes(times),
         target_spreads=ix.TargetSpreads(spreads),
     )
+
+
+def _over(old: ix.Traces, key: Array, cell: Array) -> ix.Traces:
+    """These take the place of any that their pairs had."""
+    if not len(old.key):
+        return ix.Traces(key, cell)
+    kept = ~np.isin(old.key >> 16, key >> 16)
+    key, cell = np.append(old.key[kept], key), np.append(old.cell[kept], cell)
+    return ix.Traces(key[order := key.argsort()], cell[order])
 
 
 def _read(index: ix.Index, pairs: Array, traces: Mapping[int, list[Result]]) -> Iterator[_Reading]:

@@ -10,6 +10,7 @@ from hopfleet.maps import index as ix
 from hopfleet.maps.arcs import rows_at
 from hopfleet.maps.arrays import NONE, Array, find, search
 from hopfleet.maps.changes.alignment import Alignment
+from hopfleet.maps.cutoffs import cutoff_rows
 from hopfleet.maps.endings import ending_of, may_share_ending
 
 Pairs: TypeAlias = tuple[Array, Array]  # vantages and prefixes
@@ -68,7 +69,7 @@ def _of_pairs(index: ix.Index, vantages: Array, prefixes: Array) -> tuple[Array,
     # Only the few whose own results disagree with their prefix's are read one by one.
     is_odd = has_arrived & (ix.high(endings) != Ending.REACHED)
     is_watched = find(index.watched_ends.key, keys) != NONE
-    is_odd |= is_watched
+    is_odd |= is_watched | (cutoff_rows(index, vantages, prefixes) != NONE)
     agrees = endings[refused] == ix.pair_key(np.array(Ending.UNREACHABLE), refusals.code[rows])
     agrees &= refusals.outcome[rows] == Outcome.UNREACHABLE
     is_odd[refused[~agrees & ~has_arrived[refused]]] = True

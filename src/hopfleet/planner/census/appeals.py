@@ -1,14 +1,15 @@
 """Ends that come into doubt once their block is done.
 
 A vantage has come that was away while they were put to witnesses, another step has drawn a reply
-from beyond one, or some probe was refused on the way.
+from beyond one, or some probe was refused on the way. Or a dark end's vantage has proved deaf, or
+its refusal has come too late.
 """
 
 from collections import Counter, defaultdict
 from collections.abc import Container, Hashable, Mapping
 from contextlib import suppress
 
-from hopfleet.core.addresses import is_identity
+from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.findings import Ending, Findings
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.planner import constants
@@ -28,6 +29,10 @@ class Appeals:
         self._context, self._tasks = context, context.prober.tasks
         self._refusals = Refusals(context, saved)
         self._tries: Counter[int] = Counter()  # by vantage
+        self._refused_late: set[Address] = set()  # targets
+        self._doubted_dark: set[int] = set()  # prefixes, each only once
+        self._read(saved)
+        context.prober.subscribe(self._read)
         self._passed: dict[Hashable, tuple[int, End, int]] = {}  # a prefix, its end, and by whom
         for row in saved["passed"].to_pylist() if "passed" in saved else ():
             if end := ends.get(prefix := row["prefix"]):
@@ -37,6 +42,13 @@ class Appeals:
             if own and (away := set(range(len(context.job.vantages))).difference(row["present"])):
                 context.unasked.append((own, away))
 
+    def _read(self, batch: Findings) -> None:
+        if "links" in batch:
+            self._context.leading_on.update(batch["links"]["near"].to_pylist())
+            self._context.hearing.review_beacons()
+        if "late_refusals" in batch:
+            self._refused_late.update(batch["late_refusals"]["target"].to_pylist())
+
     @property
     def awaited(self) -> set[int]:
         unasked = set[int]().union(*(vantages for _, vantages in self._context.unasked))
@@ -45,6 +57,7 @@ class Appeals:
 
     def hear(self, flow: Flow, reply: Result) -> None:
         self._refusals.hear(flow, reply)
+        self._context.hearing.take_reply(flow, reply)
         end = self._context.ends.get(flow.prefix)
         if end and end.last_hop and _is_from_beyond(end, flow, reply):
             if (place := self._place(flow.prefix, end)) not in self._passed:
@@ -57,7 +70,10 @@ class Appeals:
 
     async def decide(self) -> set[int]:
         """The prefixes whose ends fall."""
+        cutting = self._tasks.spawn(self._refusals.cutoffs.find())
         context, fallen = self._context, await self._refusals.find_passed()
+        await cutting
+        fallen |= await self._find_falsely_dark()
         passed, self._passed = list(self._passed.values()), {}
         if not (passed or self.awaited.intersection(context.prober.alive)):
             return fallen
@@ -88,6 +104,19 @@ class Appeals:
             most = min(len(context.unasked), constants.WIDEST_WINDOW)
             await self._tasks.each(context.unasked, ask_latecomers, most)
         return fallen
+
+    async def _find_falsely_dark(self) -> set[int]:
+        context, vantages = self._context, self._context.vantages
+        await context.hearing.finish()
+        deaf = set(filter(vantages.is_outdone, vantages.deaf))
+        found = {
+            prefix
+            for prefix, end in (context.ends.items() if deaf or self._refused_late else ())
+            if end.ending is Ending.DARK
+            and (end.vantage in deaf or context.flows.address(prefix) in self._refused_late)
+        } - self._doubted_dark
+        self._doubted_dark |= found
+        return found
 
     async def _still_loops(self, prefix: int, end: End) -> bool:
         """Other routers always follow a loop's last hop, and one probe is cheaper than a trace."""

@@ -12,6 +12,7 @@ from hopfleet.core.job import Job
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Future, Task, Tasks, Turnstile
 from hopfleet.planner import constants
+from hopfleet.planner.census.hearing import Hearing
 from hopfleet.planner.census.pool import Pool
 from hopfleet.planner.census.trace import Trace
 from hopfleet.planner.census.vantages import Vantages
@@ -63,6 +64,7 @@ class Context:
     reviewed: set[int] = field(default_factory=set)  # keys of blocks and of last hops that are done
     # Some ends at each last hop that was cleared while these vantages were away.
     unasked: list[tuple[dict[int, End], set[int]]] = field(default_factory=list)
+    leading_on: set[Address] = field(default_factory=set)  # the near ends of its shard's links
     looping: set[int] = field(default_factory=set)  # prefixes that seem to, and so take long
     routed: dict[int, int] = field(default_factory=dict)  # a traced prefix, by block
     second_ends: dict[int, End] = field(default_factory=dict)  # another vantage's, at that address
@@ -71,6 +73,7 @@ class Context:
         self.bulk = Turnstile(self.prober.tasks, constants.BULK_WINDOW)
         self.second_looks = Pool(self.random, self.identities)
         self.streams = itertools.count(1)
+        self.hearing = Hearing(self.prober, self.flows, self.vantages, self.router, self.leading_on)
 
     def router(self, address: Address) -> Address:
         return self.identities.get(address, address)

@@ -28,5 +28,6 @@ class BlockEnds:
         """One that is saved already."""
         if self.ends.get(prefix) != end:
             self.ends[prefix] = end
+            self._context.hearing.take_end(prefix, end, self._context.ends.get(prefix))
             self._context.ends[prefix] = end
             self._on_end(prefix, end)

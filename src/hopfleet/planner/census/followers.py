@@ -141,7 +141,9 @@ class Followers:
             self._state[rows := np.flatnonzero(is_due)] = _ASKED
             for row, number in zip(rows.tolist(), self._model[rows].tolist(), strict=True):
                 prefix, model = self._prefixes[row], self._models[number]
-                if model.opinion.view.is_shunned and model.opinion.trace.is_open():
+                view, trace, _, _ = model.opinion
+                is_unfit = view.is_shunned or self._context.vantages.is_outdone(view.vantage)
+                if is_unfit and trace.is_open():
                     self._owner.retrace(prefix, [])  # in place of its second look
                     continue
                 key = number, self._second_looks.spares(prefix, model.repeat)

@@ -108,6 +108,7 @@ class Jury:
                 one.trace.arrival is not None,
                 one.address not in self._stops,  # though it may have targets of its own
                 one.view.vantage == passer,
+                one.view.vantage not in one.view.asker.context.vantages.deaf,
                 not may_begin_later(one.trace),
                 votes,
                 one.network in self.networks or one.address.startswith(holder),

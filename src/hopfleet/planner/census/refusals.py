@@ -14,6 +14,7 @@ from hopfleet.core.probes import Outcome, Result
 from hopfleet.maps.hops import Outdated
 from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Context
+from hopfleet.planner.census.cutoffs import Cutoffs
 from hopfleet.planner.probing import Flow
 from hopfleet.planner.repeats import Sent, originals, repeat, sent_in
 from hopfleet.topology import outages
@@ -23,6 +24,7 @@ class Refusals:
     def __init__(self, context: Context, saved: Findings) -> None:
         self._context, self._prober = context, context.prober
         self._firsts: dict[tuple[int, Address | None], Sent] = {}
+        self.cutoffs = Cutoffs(context, saved)
         if "hops" in saved:
             field = pc.field
             is_target = field("responder") == field("target")
@@ -30,19 +32,26 @@ class Refusals:
             is_mapping = field("purpose") == int(Purpose.MAP)
             hops = originals(saved["hops"].filter(~has_passed & is_mapping))
             is_current = ~Outdated(saved, len(context.job.targets)).covers(hops)
-            for sent in sent_in(hops.filter(is_current)):
-                self._firsts.setdefault((sent.prefix, sent.responder), sent)
+            quotes = (hops := hops.filter(is_current))["quoted_hop_limit"].to_pylist()
+            for sent, quoted in zip(sent_in(hops), quotes, strict=True):
+                self._take(sent, quoted)
 
     def hear(self, flow: Flow, reply: Result) -> None:
-        if reply.outcome is Outcome.TIME_EXCEEDED or (flow.prefix, reply.responder) in self._firsts:
+        if reply.outcome is Outcome.TIME_EXCEEDED:
             return
         if not outages.got_through(reply.outcome, reply.code, reply.responder == reply.target):
             probe = reply.method, reply.target, reply.flow, reply.hop_limit
             answer = reply.responder, reply.time, reply.wait_s
             sent = Sent(flow.vantage, flow.prefix, Purpose.MAP, *probe, *answer)
-            self._firsts[flow.prefix, reply.responder] = sent
+            self._take(sent, reply.quoted_hop_limit)
+
+    def _take(self, sent: Sent, quoted_hop_limit: int) -> None:
+        self._firsts.setdefault((sent.prefix, sent.responder), sent)
+        if sent.responder:
+            self.cutoffs.take(sent, quoted_hop_limit)
 
     def forget(self, prefixes: Container[int]) -> None:
+        self.cutoffs.forget(prefixes)
         self._firsts = {key: sent for key, sent in self._firsts.items() if key[0] not in prefixes}
 
     async def find_passed(self) -> set[int]:

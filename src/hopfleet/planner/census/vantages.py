@@ -32,6 +32,7 @@ class Vantages:
         self._records = [_Record() for _ in range(count)]
         self._started = prober.now
         self.bad: set[int] = set()
+        self.deaf: set[int] = set()  # to some kind of ending, so that their silences say less
         self.on_reply: Callable[[Flow, Result], None] = lambda *_: None
 
     def hearing(self) -> list[int]:
@@ -42,9 +43,18 @@ class Vantages:
         alive = self._prober.alive
         return [vantage for vantage in alive if vantage not in self.bad] if self.bad else alive
 
+    def fit(self) -> Sequence[int]:
+        """To find how a path ends."""
+        trusted = self.trusted()
+        return [each for each in trusted if each not in self.deaf] if self.deaf else trusted
+
+    def is_outdone(self, vantage: int) -> bool:
+        """Whether it is deaf, and some other is not."""
+        return vantage in self.deaf and bool(self.fit())
+
     def pick(self, other_than: Container[int]) -> int | None:
-        """A live vantage, and a bad one only if no other is left."""
-        for pool in self.trusted(), self._prober.alive:
+        """A live vantage, and a deaf or bad one only if no other is left."""
+        for pool in self.fit(), self.trusted(), self._prober.alive:
             if others := [vantage for vantage in pool if vantage not in other_than]:
                 return self._random.choice(others)
         return None

@@ -65,7 +65,7 @@ class Views:
         is_needed = bool(self.stops) and not tried and wanted in self._context.passers
         any_will_do = not is_needed and len(self._struck) < constants.OPINIONS
         if self.hands > 1 and len(tried) < 2 and any_will_do:
-            trusted = set(self._vantages.trusted()).difference(tried, self._struck)
+            trusted = set(self._vantages.fit()).difference(tried, self._struck)
             free = [v for v, view in self._views.items() if v in trusted and not view.is_shunned]
             wanted = self._vantages.pick(self._views) if len(self._views) < self.hands else None
             if wanted is None:
@@ -79,7 +79,7 @@ class Views:
 
     def best(self, tried: Sequence[int], wanted: int | None) -> View | None:
         """Of those not yet tried, and that of the `wanted` vantage if it will do."""
-        prober, bad = self._prober, self._vantages.bad
+        prober, bad = self._prober, self._vantages.bad | self._vantages.deaf
         shunned = [view.vantage for view in self._views.values() if view.is_shunned]
         if shunned and (tried or self._vantages.pick(shunned) is not None):
             tried = [*tried, *shunned]
@@ -93,8 +93,9 @@ class Views:
         return self._view_of(vantage)
 
     def of(self, vantage: int) -> View | None:
-        """None if it is away, or has proved bad."""
+        """None if it is away, or has proved bad or deaf."""
         is_usable = vantage in self._prober.alive and vantage not in self._vantages.bad
+        is_usable &= not self._vantages.is_outdone(vantage)
         return self._view_of(vantage) if is_usable else None
 
     def apart(self, vantage: int) -> View:

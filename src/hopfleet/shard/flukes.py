@@ -1,0 +1,109 @@
+"""Refusals that a router on the way deals out at random, as a congested gateway does.
+
+They say nothing of the target, and each would pass for a change of route. So a suspect refusal
+reaches its planner only if its probe draws it again. It is suspect if it comes from the vantage's
+own routers, from one that its flow has passed, or from one that has had such flukes.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from hopfleet.core.addresses import text
+from hopfleet.core.bookings import ALIAS
+from hopfleet.core.probes import Outcome, Result
+from hopfleet.planner.constants import OWN_HOPS, REFILL_S
+from hopfleet.shard.agenda import Agenda
+from hopfleet.shard.gauges import NEAR_HOPS
+from hopfleet.shard.outlook import Outlook
+from hopfleet.shard.requests import Request, expired_from
+from hopfleet.topology.trace import distance, is_from_host
+
+REPEATS = 2  # that draw its refusal again, after which a steady router is believed
+BELIEVED_S = 10.0  # since it may begin to have flukes
+IN_A_ROW = 8  # refusals that make a fitful router's stand; at 25%, one fluke in 16,000 does
+NAMED_FROM = 5  # seconds with a fluke. The end of an outage makes one or two
+
+
+@dataclass(slots=True)
+class _Refuser:
+    """One address, with one code."""
+
+    refused: int = 0  # repeats
+    passed: int = 0
+    is_tight: bool = False  # a repeat has drawn nothing, perhaps for want of a token
+    believed_until: float = -math.inf
+    seconds: set[int] = field(default_factory=set)  # the first that had a fluke
+    unrouted: set[tuple[int, bytes]] = field(default_factory=set)  # vantages and origins
+
+    @property
+    def is_fitful(self) -> bool:
+        return self.passed > self.refused
+
+
+class Flukes:
+    def __init__(self, outlook: Outlook, flag: Callable[[int, str, str], None]) -> None:
+        self._outlook, self._flag = outlook, flag
+        self._refusers: defaultdict[tuple[object, ...], _Refuser] = defaultdict(_Refuser)
+        self._repeated: dict[Request, tuple[Result, int]] = {}  # its last refusal, and how many
+        self._again: Agenda[Request] = Agenda()
+
+    def due(self, now: float) -> list[Request]:
+        """The probes to send again."""
+        return self._again.take_due(now)
+
+    def doubts(self, request: Request, result: Result, now: float) -> bool:
+        """Whether a result must be kept from its planner. Then its probe will be `due`."""
+        last, count = self._repeated.pop(request, (None, 0)) if self._repeated else (None, 0)
+        if last and _said(last) != _said(result):
+            self._take_other(request.flow.vantage, last, result, now)
+            count = 0
+        if result.outcome is not Outcome.UNREACHABLE or not self._is_suspect(request, result):
+            return False
+        refuser = self._refusers[_said(result)]
+        if self._believes(refuser, request, count, now):
+            return False
+        self._repeated[request] = result, count + 1
+        self._again.add(now + REFILL_S * refuser.is_tight, request)
+        return True
+
+    def _is_suspect(self, request: Request, refusal: Result) -> bool:
+        """A late one ends a search for a neighbour, which fails for seconds on end."""
+        sender, hops = refusal.responder, distance(refusal)
+        if sender == refusal.target or refusal.rtt_ms > 1000 * REFILL_S:
+            return False
+        if request.flags & ALIAS and is_from_host(refusal):
+            return False
+        known = self._refusers.get(_said(refusal))
+        return (
+            hops <= OWN_HOPS or (known and known.is_fitful) or expired_from(request.flow, hops + 1)
+        )
+
+    def _believes(self, refuser: _Refuser, request: Request, repeats: int, now: float) -> bool:
+        refuser.refused += repeats > 0
+        if refuser.is_fitful:
+            way = request.flow.vantage, self._outlook.origin(request.flow)
+            if repeats + 1 >= IN_A_ROW:
+                refuser.unrouted.add(way)
+            return way in refuser.unrouted
+        if repeats and not refuser.refused % REPEATS:
+            refuser.believed_until = now + BELIEVED_S
+        return now < refuser.believed_until
+
+    def _take_other(self, vantage: int, refusal: Result, result: Result, now: float) -> None:
+        """What the repeat of a refused probe has drawn."""
+        refuser = self._refusers[_said(refusal)]
+        if result.responder in (None, refusal.responder):
+            refuser.is_tight |= not result.responder
+            return
+        refuser.passed += 1
+        if len(refuser.seconds) < NAMED_FROM:
+            refuser.seconds.add(int(now))
+        elif refusal.responder and distance(refusal) <= NEAR_HOPS:
+            why = f"{text(refusal.responder)} refuses its probes at random, so some go twice"
+            self._flag(vantage, "flukes", why)
+
+
+def _said(result: Result) -> tuple[object, ...]:
+    return result.responder, result.outcome, result.code
