@@ -18,9 +18,10 @@ from hopfleet.core.tasks import Group
 from hopfleet.planner import constants
 from hopfleet.planner.changes.ledger import Ledger, rows_of
 from hopfleet.planner.probing import Flow, Row, Unsent
+from hopfleet.planner.repeats import Sent, count_losses
 from hopfleet.planner.tracing.proving import Gap
 from hopfleet.planner.tracing.tracer import Tracer
-from hopfleet.topology import ends, outages
+from hopfleet.topology import ends, outages, rules
 from hopfleet.topology.trace import Trace
 
 
@@ -117,8 +118,18 @@ class Gaps:
         prober.note("silences", *silence[:-1], None)
         # Its search may have stopped at the gap, or a watched trace may show it. But where its ends
         # waver, another branch was bound to answer there.
-        if heard and silence[:3] not in self._tracer.proving.doubted:
+        is_news = heard and silence[:3] not in self._tracer.proving.doubted
+        if heard and is_news and not await self._is_by_loss(silence, heard[0]):
             self._outdate([silence.prefix])
+
+    async def _is_by_loss(self, silence: _Silence, reply: Result) -> bool:
+        """Then nothing has changed, and another trace would meet as many false silences."""
+        if not self._tracer.proving.is_lossy(silence.vantage):
+            return False
+        probe = silence.vantage, silence.prefix, Purpose.SAMPLE, reply.method, reply.target
+        sent = Sent(*probe, reply.flow, reply.hop_limit, reply.responder, reply.time, 0.0)
+        most = rules.LIMITED_SHARE * constants.PROOF_TURNS
+        return await count_losses(self._prober, sent, reply, constants.PROOF_TURNS, most) is None
 
     async def _ask_again(self, silence: _Silence) -> list[Result] | None:
         """The routers' replies from inside it. None if its flow no longer gets to its far end, so
