@@ -118,7 +118,7 @@ def differ(monkeypatch):
 def test_an_alarm_that_outlasts_the_repairs_is_published(tmp_path, monkeypatch):
     differ(monkeypatch)
     result = play(Drawing(2).sites("core mid edge", 1, 1, [Fate.DARK]), tmp_path)
-    assert restarts(result) == constants.REPAIRS
+    assert restarts(result) == constants.REPAIRS - 1
     assert result.run.manifest.missing.targets == {"unstable": 1}
 
 

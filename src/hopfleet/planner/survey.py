@@ -93,9 +93,7 @@ class Survey:
         self._sample = Sample(tracer, job, prefixes, saved)
         self._rechecks = Rechecks(prober, saved, self._outdate)
         self._gaps = Gaps(tracer, self._ledger, saved, self._mend)
-        self._repairs = Repairs(
-            self._mapper, job, self._ledger, self._sample, self._rechecks.reopen
-        )
+        self._repairs = Repairs(self._mapper, job, self._ledger, self._sample, self._reopen)
         self._repairs.answers.read(hops := originals(saved["hops"]))
         self._lacking, self._strays = LackingProofs(tracer, hops), Strays(tracer, len(job.targets))
         self._strays.read(saved["hops"])
@@ -151,6 +149,10 @@ class Survey:
     def _outdate(self, prefixes: Iterable[int], until: int | None = None) -> None:
         """By default all their results so far. A few go toward prefixes that are handed over."""
         self._repairs.trace_again(set(prefixes) - self._given, until or self._ledger.last_id)
+
+    def _reopen(self, prefixes: list[int]) -> None:
+        self._rechecks.reopen(prefixes)
+        self._gaps.reopen(prefixes)
 
     def _mend(self, prefixes: Iterable[int]) -> None:
         self._outdate(filter(self._repairs.has_credit, prefixes))

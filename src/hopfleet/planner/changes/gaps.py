@@ -56,6 +56,7 @@ class Gaps:
         self._lasted, self._fallen = tracer.proving.lasted, tracer.proving.fallen
         self.awaited: set[Gap] = set()  # some shard may still find them untrue
         self._has_news = False
+        self._reopened: dict[int, float] = {}  # by prefix, when its last repair began
         self.checks = Group(tracer.tasks)
         silences = (_Silence(*row) for row in rows_of(saved["silences"]))
         self._start({(*each[:-2], *each.hops): each for each in silences}.values())
@@ -65,6 +66,10 @@ class Gaps:
         self._start(_Silence(*row) for row in rows_of(batch.get("silences")))
         self.follow(list(rows_of(batch.get("gaps"))))
         self._has_news |= "trees" in batch or "retraced" in batch
+
+    def reopen(self, prefixes: list[int]) -> None:
+        """These are traced again from now on, so their earlier silences raise no alarm."""
+        self._reopened |= dict.fromkeys(prefixes, self._prober.now)
 
     def follow(self, rows: Sequence[Row]) -> None:
         """Take any shard's `gaps` rows, in any order."""
@@ -119,7 +124,8 @@ class Gaps:
         # Its search may have stopped at the gap, or a watched trace may show it. But where its ends
         # waver, another branch was bound to answer there.
         is_news = heard and silence[:3] not in self._tracer.proving.doubted
-        if heard and is_news and not await self._is_by_loss(silence, heard[0]):
+        is_news = heard and is_news and not await self._is_by_loss(silence, heard[0])
+        if is_news and silence.since >= self._reopened.get(silence.prefix, 0):
             self._outdate([silence.prefix])
 
     async def _is_by_loss(self, silence: _Silence, reply: Result) -> bool:

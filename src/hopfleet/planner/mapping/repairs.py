@@ -69,9 +69,10 @@ class Repairs:
         self._is_done[block] = True
 
     def has_credit(self, prefix: int) -> bool:
-        """For a further repair. Saved rows count those, so a successor has no more."""
-        is_fresh = self._ledger.times_retraced[prefix] < constants.REPAIRS
-        return is_fresh and self._prober.has_credit(prefix)
+        """For a further repair. Saved rows count those, so a successor has no more. The last
+        is kept for a move, since outages that come so often will go on."""
+        most = constants.REPAIRS - (prefix not in self._moved)
+        return self._ledger.times_retraced[prefix] < most and self._prober.has_credit(prefix)
 
     def trace_again(self, prefixes: Iterable[int], until: int | None = None) -> None:
         """Their results up to this id are outdated, or all so far, as after a move. One without
