@@ -51,6 +51,9 @@ def _options(
 def main() -> None:
     # numpy would start an idle thread per core in each of hundreds of processes.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    if sys.argv[1:2] == ["simulate"] and "PYTHONHASHSEED" not in os.environ:
+        # Sets of addresses would be gone through in another order, and one seed give two rounds.
+        os.execve(sys.executable, sys.orig_argv, os.environ | {"PYTHONHASHSEED": "0"})
     try:
         try:
             app(prog_name="hopfleet")

@@ -32,7 +32,7 @@ def write_loads(
     names = pa.concat_arrays([pa.array([each.name for each in listed], pa.string()), texts])
     # A rate for each source sets no bound on the sum.
     rates = [np.nan if each.per_source else each.budget.rate for each in listed]
-    rate = np.array([*rates, job.settings.budget.rate])[place]
+    rate = np.array([*rates, job.settings.budget.rate], float)[place]
     drops = is_dropping(asked[ids], answered[ids])
     is_over = peak[ids] > np.ceil(rate)
     table = pa.table(
