@@ -142,8 +142,9 @@ class Followers:
             for row, number in zip(rows.tolist(), self._model[rows].tolist(), strict=True):
                 prefix, model = self._prefixes[row], self._models[number]
                 view, trace, _, _ = model.opinion
-                is_unfit = view.is_shunned or self._context.vantages.is_outdone(view.vantage)
-                if is_unfit and trace.is_open():
+                is_deaf = self._context.vantages.is_outdone(view.vantage)
+                is_deaf &= view.vantage not in self._context.passers
+                if (view.is_shunned or is_deaf) and trace.is_open():
                     self._owner.retrace(prefix, [])  # in place of its second look
                     continue
                 key = number, self._second_looks.spares(prefix, model.repeat)

@@ -38,6 +38,11 @@ class Views:
         """Whether none has found any path's length."""
         return not any(view.start for view in self._views.values())
 
+    @property
+    def _deaf(self) -> set[int]:
+        """But for any that may be needed to get past a stop, whose refusals only others draw."""
+        return self._vantages.deaf - self._context.passers if self.stops else self._vantages.deaf
+
     def fall_quiet(self) -> None:
         """None of the block's other probes takes a token now."""
         for view in self._views.values():
@@ -79,7 +84,7 @@ class Views:
 
     def best(self, tried: Sequence[int], wanted: int | None) -> View | None:
         """Of those not yet tried, and that of the `wanted` vantage if it will do."""
-        prober, bad = self._prober, self._vantages.bad | self._vantages.deaf
+        prober, bad = self._prober, self._vantages.bad | self._deaf
         shunned = [view.vantage for view in self._views.values() if view.is_shunned]
         if shunned and (tried or self._vantages.pick(shunned) is not None):
             tried = [*tried, *shunned]
@@ -95,7 +100,7 @@ class Views:
     def of(self, vantage: int) -> View | None:
         """None if it is away, or has proved bad or deaf."""
         is_usable = vantage in self._prober.alive and vantage not in self._vantages.bad
-        is_usable &= not self._vantages.is_outdone(vantage)
+        is_usable &= not (vantage in self._deaf and self._vantages.is_outdone(vantage))
         return self._view_of(vantage) if is_usable else None
 
     def apart(self, vantage: int) -> View:
