@@ -34,11 +34,11 @@ import psutil
 
 from bench.timeline import Recorder
 from hopfleet.client import Client
-from hopfleet.coordinator import calls
+from hopfleet.coordinator import calls, founding
 from hopfleet.coordinator.config import read_config
 from hopfleet.coordinator.operator import Operator
 from hopfleet.coordinator.processes import Process, die_with_parent
-from hopfleet.core.errors import HopfleetError
+from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.reports import RouterLoad
 from hopfleet.core.status import FleetStatus
 from hopfleet.fleet.services import agent_service
@@ -153,7 +153,10 @@ class Machine:
         port = self.kit.port
         if "replica" in self.roles:
             self.unpack("inputs")
-            self.start("coordinator", f"--name=replica-{self.rank('replica')}")
+            name = f"replica-{self.rank('replica')}"
+            with suppress(InputError):  # it has run before
+                founding.grant(self.config, name)
+            self.start("coordinator", f"--name={name}")
         if "worker" in self.roles:
             place = f"--host={self.host}", f"--port={port + WORKER_PORT}"
             self.start("worker", f"--name=worker-{self.rank('worker'):02}", *place)

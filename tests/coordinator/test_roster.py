@@ -293,6 +293,12 @@ def test_new_credentials_found_one_fleet(start, tmp_path, names):
             shutil.rmtree(tmp_path / name, ignore_errors=True)
 
 
+def test_so_does_a_copy_of_them_if_there_are_several_replicas(start, tmp_path):
+    make_credentials(tmp_path / "original")
+    shutil.copytree(tmp_path / "original", tmp_path / "k")
+    assert start(init=False, **dict.fromkeys("abc", "abc")) == [RUNS] * 3
+
+
 @pytest.mark.parametrize("flaw", ["copied", "old", "read-only"])
 def test_but_none_if_their_right_may_have_been_used_or_cannot_be(
     start, tmp_path, monkeypatch, flaw

@@ -1,12 +1,15 @@
 """`hopfleet map` keeps the user's files, never reuses a number, and outlives damaged stores."""
 
+import shutil
 import subprocess
 
+import psutil
 import pytest
 
 from hopfleet.maps.manifest import read_manifest
 from tests.support.maps import Sketch
 from tests.support.released import unpack
+from tests.support.rounds import assert_receipts_are_in
 
 MAP = "map", "--targets=few.csv", "--vantages=vantages.csv", "--state=state", "--out=out"
 
@@ -53,6 +56,25 @@ def test_a_restored_state_takes_a_higher_number_and_replaces_only_the_map(site):
     assert not stale.exists()
     assert not list(out.glob(".hopfleet*"))
     assert site.run("export", "--map=out", "--format=atlas", "--out=-")
+
+
+def test_a_state_that_is_copied_or_lacks_a_disk_needs_no_further_command(site):
+    def move_by_copying():
+        shutil.copytree(state.rename(moved := site.directory / "moved"), state)
+        shutil.rmtree(moved)
+
+    state, receipts = site.directory / "state", site.directory / "receipts"
+    fleet = site.start(*MAP, "--rate=2", "--burst=1", "--receipts=receipts")
+    site.eventually(lambda: any(each.stat().st_size for each in receipts.glob("*")))
+    processes = psutil.Process(fleet.pid).children(recursive=True)
+    fleet.kill()
+    site.wait_until_gone(processes)
+    move_by_copying()
+    shutil.rmtree(state / "coordinator-1")
+    assert "Map 1 is in out" in site.run(*MAP)
+    assert_receipts_are_in(site, site.directory / "out")
+    move_by_copying()
+    assert "Map 2 is in out" in site.run(*MAP)
 
 
 def test_an_interrupted_round_whose_number_is_taken_is_refused(site):

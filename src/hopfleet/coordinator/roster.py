@@ -266,6 +266,8 @@ async def admit(config: Config, name: str, network: Network) -> Config:
     basis = Basis.DATA if store.exists() else Basis.NOTHING
     applicant = _Applicant(config, name, network, basis)
     excuse = f"{name} waits to hear that the others list the same replicas"
+    if basis is Basis.NOTHING and not founding.may_found(config, name):
+        excuse = f"{name} has an empty disk, and waits to join a fleet or for `hopfleet init`"
     with closing(Server(network, excuse)) as server:
         applicant.mount(server)
         await server.listen(config.replica(name).address)
