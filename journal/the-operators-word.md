@@ -34,6 +34,10 @@ A held fleet has no duty, so no shard or keeper exists. Withholding only their a
 
 A jump by the clock exposed a loop that looked for the last job under every lower number. It now asks the store which rounds have one.
 
+The first test for lost disks counted a replica as one if any answer listed it as a voter, and its own answer said that its files were new. But answers are from different moments.
+A fleet that was being founded was held once on real processes, and in 5 of 150 simulated ones with delays of 20 ms. Now the voters must be known before the question is asked.
+Three sets of random delays had failed to show it: it needs quick disks and a simultaneous start.
+
 ## What is left
 
 Snapshots of all disks, of which the operator says nothing, pass for a restart until an agent that knew better is in touch. A round that begins before then has a used number.

@@ -1,7 +1,9 @@
 """A fleet that has gone back in time waits for the operator's word, and no other fleet does."""
 
 import asyncio
+import random
 import time
+from itertools import combinations_with_replacement
 from types import SimpleNamespace
 
 import pytest
@@ -43,6 +45,23 @@ def test_it_is_held_if_most_disks_are_empty_copied_or_restored_and_not_kept(clus
         cluster.crash()
         await cluster.start()
         assert not (await store.highest()).is_held
+
+    simulate(scenario())
+
+
+@pytest.mark.parametrize("seed", range(70))
+def test_however_their_starts_interleave_only_copies_are_held(cluster, seed):
+    async def scenario():
+        chance = random.Random(seed)
+        asyncio.get_running_loop().blocking_s = lambda: chance.expovariate(1000)
+        for pair in combinations_with_replacement(["r0", "r1", "r2"], 2):
+            cluster.switch.delays_s[frozenset(pair)] = chance.expovariate(50)
+        for is_copy in False, False, True:
+            for index in range(3) if is_copy else ():
+                cluster.restore(index, cluster.back_up(index))
+            await (await cluster.start()).settle()
+            assert (await cluster.client().highest()).is_held == is_copy
+            cluster.crash()
 
     simulate(scenario())
 

@@ -103,8 +103,8 @@ class Disk:
         if not (self.is_original and self._origin):
             await asyncio.to_thread(durable.replace, self._origin_path, b"")
             self._origin = _home(self._origin_path)
+        self.is_original = True  # before anybody can hear of the marks
         await self.remember(marks)
-        self.is_original = True
 
     def note_clean_stop(self) -> None:
         state = _State(self.marks, self._count_items(), _home(self._anchor), self._origin)

@@ -52,9 +52,11 @@ def merged(holdings: Iterable[Holdings]) -> Marks:
     return reduce(or_, (each.marks for each in holdings), Marks())
 
 
-def has_gone_back(replicas: int, heard: Collection[Holdings]) -> bool:
-    """Whether a majority has voted with other files than it has now, and may so have forgotten."""
-    voters = {place for each in heard for place in each.incarnations}
+def has_gone_back(replicas: int, voters: Collection[int], heard: Collection[Holdings]) -> bool:
+    """Whether a majority has voted with other files than it has now, and may so have forgotten.
+
+    The `voters` must have been known before the call, or a first start could pass for a loss.
+    """
     return 2 * sum(each.place in voters and not each.is_original for each in heard) > replicas
 
 

@@ -310,6 +310,9 @@ class StoreServer:
 
         known = list(disk.marks.incarnations.items())
         heard = await compare(heeds_all=False)
+        voters = set(disk.marks.incarnations)
+        if has_gone_back(len(self._addresses), voters, heard.values()):
+            heard = await compare(heeds_all=False)  # now that the voters are known
         is_blank = not (disk.marks.names or disk.marks.backups or disk.marks.epoch)
         if is_blank and not (disk.held or self._may_found()):
             await asyncio.sleep(REPAIR_S)
@@ -320,7 +323,9 @@ class StoreServer:
         drawn = Marks(incarnations={self._index: incarnation}, names=names)
         if disk.marks.is_restored and not disk.marks.names:
             drawn = replace(drawn, founded=disk.marks.next_restore())
-        elif (is_blank and disk.held) or has_gone_back(len(self._addresses), heard.values()):
+        elif (is_blank and disk.held) or has_gone_back(
+            len(self._addresses), voters, heard.values()
+        ):
             log.warning("most replicas have lost their disks, or run on copies")
             drawn = replace(drawn, gone_back=disk.marks.next_restore())
         await disk.settle(drawn)
