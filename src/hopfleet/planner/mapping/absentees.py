@@ -40,7 +40,7 @@ class _Lead(NamedTuple):
 
 
 @dataclass(slots=True, eq=False)
-class _Lack:
+class Lack:
     """All that is kept of a routing class, since every one may lack a vantage."""
 
     vantages: set[int]
@@ -63,8 +63,8 @@ class Absentees:
         outdate: Callable[[Iterable[int]], None],
     ) -> None:
         self._tracer, self._spanning, self._spines = tracer, spanning, spines
-        self._lacks: list[_Lack] = []
-        self._classes: dict[int, _Lack] = {}  # by prefix
+        self._lacks: list[Lack] = []
+        self._classes: dict[int, Lack] = {}  # by prefix
         self._table, self._outdate = Table(tracer), outdate
         self._fleet = len(tracer.graph.vantages)
         for lack in _inherited(saved, self._fleet):
@@ -84,9 +84,9 @@ class Absentees:
             for prefix, (tree, end) in route.joined.items()
             if prefix != tree and tree in trees
         }
-        self._add(_Lack(absent, leads, members))
+        self._add(Lack(absent, leads, members))
 
-    def hand_over(self, classes: dict[int, set[int]], without: set[int]) -> list[_Lack]:
+    def hand_over(self, classes: dict[int, set[int]], without: set[int]) -> list[Lack]:
         """Those classes now lack these vantages too, and are for another to `adopt`. Other
         prefixes are traced again."""
         for lack in {k for prefix in without if (k := self._classes.pop(prefix, None))}:
@@ -101,18 +101,18 @@ class Absentees:
                 self._lacks.append(lack)
         return handed
 
-    def __iter__(self) -> Iterator[_Lack]:
+    def __iter__(self) -> Iterator[Lack]:
         return iter(self._lacks)
 
-    def adopt(self, lacks: Iterable[_Lack]) -> None:
+    def adopt(self, lacks: Iterable[Lack]) -> None:
         for lack in lacks:
             self._add(lack)
 
-    def _add(self, lack: _Lack) -> None:
+    def _add(self, lack: Lack) -> None:
         self._lacks.append(lack)
         self._classes |= dict.fromkeys(lack.prefixes, lack)
 
-    def _lacking(self) -> list[_Lack]:
+    def _lacking(self) -> list[Lack]:
         """A vantage that has joined a tree may still have missed its grafts or searches."""
         for prefix, vantage in self._tracer.prober.forgone:
             if (lack := self._classes.get(prefix)) and lack.tries[vantage] < constants.STRIKES:
@@ -128,7 +128,7 @@ class Absentees:
         saved up while it `is_early`."""
         prober = self._tracer.prober
 
-        async def fill(lack: _Lack) -> None:
+        async def fill(lack: Lack) -> None:
             back = lack.vantages & present
             prober.forgone.difference_update(owed := self._forgone(lack, back))
             strangers = await self._fill(lack, back)
@@ -147,7 +147,7 @@ class Absentees:
         lacks = [lack for lack in lacks if not (is_early and lack.tries)]
         await self._tracer.tasks.each(lacks, fill, min(at_once, len(lacks)))
 
-    def _forgone(self, lack: _Lack, vantages: set[int]) -> set[tuple[int, int]]:
+    def _forgone(self, lack: Lack, vantages: set[int]) -> set[tuple[int, int]]:
         forgone, prefixes = self._tracer.prober.forgone, set(lack.prefixes)
         if len(prefixes) * len(vantages) < len(forgone):  # either may run to millions
             return forgone.intersection(product(prefixes, vantages))
@@ -168,7 +168,7 @@ class Absentees:
                     break
                 await tracer.proving.prove(flow, hop - 1, hop)
 
-    async def _fill(self, lack: _Lack, vantages: set[int]) -> list[int]:
+    async def _fill(self, lack: Lack, vantages: set[int]) -> list[int]:
         """Trace the class again from those vantages alone. Its rows add to the written ones.
         Returns the prefixes toward which they take another way."""
         tracer, destination = self._tracer, Destination(0, constants.DOUBT)
@@ -204,7 +204,7 @@ class Absentees:
         return Tree(graph, destination, lead.prefix, goal, base, ending=lead.ending)
 
 
-def _inherited(saved: Findings, vantages: int) -> list[_Lack]:
+def _inherited(saved: Findings, vantages: int) -> list[Lack]:
     bases = dict(zip(*(column.to_pylist() for column in saved["trees"].columns), strict=True))
     tails: defaultdict[int | None, list[int]] = defaultdict(list)
     for tree, base in bases.items():
@@ -238,5 +238,5 @@ def _inherited(saved: Findings, vantages: int) -> list[_Lack]:
             absent = set(range(vantages if len(present) < vantages else 0))
             absent.difference_update(present.to_pylist() if absent else ())
             own = [leads[tree] for tree in (base, *tails[base]) if tree in leads]
-            lacks.append(_Lack(absent, own, members[base]))
+            lacks.append(Lack(absent, own, members[base]))
     return lacks

@@ -3,8 +3,8 @@
 import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
-from dataclasses import dataclass
-from typing import Any
+from dataclasses import dataclass, field
+from typing import Any, TypeAlias
 
 import numpy as np
 
@@ -16,6 +16,7 @@ from hopfleet.planner import constants
 from hopfleet.planner.changes.answers import Answers
 from hopfleet.planner.changes.ledger import Ledger
 from hopfleet.planner.changes.rerouting import Rerouting
+from hopfleet.planner.mapping.absentees import Lack
 from hopfleet.planner.mapping.mapper import Mapper
 from hopfleet.planner.repeats import Sent, wavers
 from hopfleet.planner.steps.sample import Sample
@@ -26,10 +27,23 @@ TESTED_DOUBTS = 6
 _NOTHING = {name: schema.empty_table() for name, schema in SCHEMAS.items()}
 
 
+_Passage: TypeAlias = dict[str, Any]
+
+
 @dataclass(eq=False)
 class _Repair:
-    prefixes: int  # that it traces again
+    since: int  # the last result that it replaces
+    cut_short: list[int]  # the keys of searches that it does again
+    passages: dict[int, list[_Passage]]  # by prefix
+    parts: list[list[int]] = field(default_factory=list)  # of blocks, to be traced again
+    classes: dict[int, set[int]] = field(default_factory=dict)  # with vantages to walk again
+    held: list[int] = field(default_factory=list)  # those classes' prefixes
+    lacks: list[Lack] = field(default_factory=list)
     mapper: Mapper | None = None
+
+    @property
+    def prefixes_left(self) -> float:
+        return sum(map(len, self.parts)) * (1 - self.mapper.progress) if self.mapper else 0
 
 
 class Repairs:
@@ -61,7 +75,7 @@ class Repairs:
     @property
     def prefixes_left(self) -> float:
         """The work of the repairs under way."""
-        return sum(k.prefixes * (1 - (k.mapper.progress if k.mapper else 0)) for k in self.running)
+        return sum(each.prefixes_left for each in self.running)
 
     def release(self, block: list[int]) -> None:
         """It is done, and the ledger has its trees."""
@@ -145,51 +159,28 @@ class Repairs:
         return members
 
     def _start(self, outdated: set[int], classes: dict[int, set[int]]) -> None:
-        """Blocks whose routes have moved share a repair, and with it a new graph."""
-        blocks = {self._blocks[k][0]: np.array(self._blocks[k]) for k in outdated}
-        parts = [
-            self._ledger.with_dependants(outdated, k[self._is_done[k]]) for k in blocks.values()
-        ]
-        parts.sort(key=len, reverse=True)
-        whole = {prefix for part in parts for prefix in part.tolist()}
-        classes = {name: classes[name] for name in classes.keys() - whole}
-        moved = [part.tolist() for part in parts if not self._moved.isdisjoint(part.tolist())]
-        others = [part.tolist() for part in parts if self._moved.isdisjoint(part.tolist())]
-        if moved or classes:
-            self._begin(moved, classes, outdated, has_moved=True)
-        for part in others:
-            self._begin([part], {}, outdated, has_moved=False)
-
-    def _begin(
-        self,
-        parts: list[list[int]],
-        classes: dict[int, set[int]],
-        outdated: set[int],
-        *,
-        has_moved: bool,
-    ) -> None:
-        ledger, note, since, main = (
-            self._ledger,
-            self._prober.note,
-            self._ledger.last_id,
-            self._main,
-        )
+        """All at once, since each of these steps reads the whole shard's rows."""
+        ledger, note, main = self._ledger, self._prober.note, self._main
+        since, due = ledger.last_id, {self._blocks[k][0]: self._blocks[k] for k in outdated}
+        blocks = (k[self._is_done[k]] for k in map(np.array, due.values()))
+        parts = [ledger.with_dependants(outdated, block).tolist() for block in blocks]
         whole = set(prefixes := [prefix for part in parts for prefix in part])
-        passages = ledger.where("passages", "prefix", [*prefixes, *classes]).to_pylist()
+        classes = {name: classes[name] for name in classes.keys() - whole}
+        passages = defaultdict[int, list[_Passage]](list)
+        for row in ledger.where("passages", "prefix", [*prefixes, *classes]).to_pylist():
+            passages[row["prefix"]].append(row)
         # An outage may have cut short the searches that ran while its trees were traced.
-        struck = map(
-            self.answers.of, filter(ledger.is_written.item, outdated & whole - self._moved)
-        )
-        times = [rows["time"].min(initial=math.inf) for rows in struck]
+        struck = filter(ledger.is_written.item, outdated - self._moved)
+        times = [self.answers.of(tree)["time"].min(initial=math.inf) for tree in struck]
         cut_short = ledger.searched_since(min(times)) if times else []
-        trees = {*prefixes, *ledger.classes(np.array(prefixes, int)).tolist()}
-        tests = self._rerouting.sample(() if has_moved else sorted(trees))
-        self._moved -= whole
-        held = np.concatenate([np.array(prefixes, int), *map(self._class_of, classes)])
-        self._is_done[held] = False
-        self.running.append(repair := _Repair(len(prefixes)))
+        moved, calm = (_Repair(since, cut_short, passages) for _ in range(2))
+        tests = [self._sample_of(part) for part in sorted(parts, key=len, reverse=True)]
         patched = {k: v for k, v in classes.items() if self._may_patch(k)}
-        lacks = main.absentees.hand_over(patched, without=whole)
+        moved.classes, moved.lacks = classes, main.absentees.hand_over(patched, without=whole)
+        moved.held = [prefix for name in classes for prefix in self._class_of(name).tolist()]
+        self._is_done[prefixes + moved.held] = False
+        self._moved -= whole
+        self.running += moved, calm
         for name in classes.keys() - patched.keys():
             for vantage in sorted(classes[name]):
                 note("forgone", name, vantage, False)
@@ -203,6 +194,31 @@ class Repairs:
         self._begun |= dict.fromkeys(prefixes, since)
         self._on_start(prefixes)
 
+        async def is_calm(part: list[int], answers: Array | None) -> bool:
+            if answers is None or not await self._rerouting.holds(answers):
+                return False
+            return await self._doubts_hold([row for k in part for row in passages.get(k, ())])
+
+        async def work() -> None:
+            await ledger.updated()  # until then, a predecessor's results would answer its probes
+            verdicts = await tasks.gather(is_calm(*test) for test in tests)
+            for (part, _), verdict in zip(tests, verdicts, strict=True):
+                (calm if verdict else moved).parts.append(part)
+            await tasks.gather([self._run(moved, is_calm=False), self._run(calm, is_calm=True)])
+
+        (tasks := self._prober.tasks).spawn(work())
+
+    def _sample_of(self, part: list[int]) -> tuple[list[int], Array | None]:
+        """With some of its trees' answers, unless it is known to have moved."""
+        trees = sorted({*part, *self._ledger.classes(np.array(part)).tolist()})
+        trees = [tree for tree in trees if tree in self.answers.trees]
+        return part, self._rerouting.sample(trees) if self._moved.isdisjoint(part) else None
+
+    async def _run(self, repair: _Repair, *, is_calm: bool) -> None:
+        """Where the routes have held still, the round's graph spares it most probes."""
+        ledger, main, classes = self._ledger, self._main, repair.classes
+        whole = {prefix for part in repair.parts for prefix in part}
+
         def is_outdated(vantage: int, prefix: int) -> bool:
             return prefix in whole or vantage in classes.get(
                 ledger.classes(np.array(prefix)).item(), ()
@@ -210,35 +226,31 @@ class Repairs:
 
         def note_retraced(part: list[int]) -> None:
             for prefix in part:
-                note("retraced", prefix, since)
+                self._prober.note("retraced", prefix, repair.since)
 
-        async def work() -> None:
-            await ledger.updated()  # until then, a predecessor's results would answer its probes
-            is_calm = not has_moved and await self._rerouting.holds(tests)
-            is_calm = is_calm and await self._doubts_hold(passages)
+        if whole or classes:
+            passages = [row for k in (*whole, *classes) for row in repair.passages.get(k, ())]
             tracer = main.tracer.with_same_graph() if is_calm else self._new_tracer(passages)
-            if cut_short or not is_calm:
-                tracer.searched = main.tracer.searched.difference(cut_short)
+            tracer.searched = main.tracer.searched.difference(repair.cut_short)
             repair.mapper = mapper = Mapper(
-                *(tracer, main.census, _NOTHING, len(prefixes), main.outdate),
+                *(tracer, main.census, _NOTHING, len(whole), main.outdate),
                 replaces=True,
                 spanning=main.spanning if is_calm else None,
             )
-            mapper.absentees.adopt(lacks)
-            mapper.start(parts, note_retraced)
+            mapper.absentees.adopt(repair.lacks)
+            mapper.start(repair.parts, note_retraced)
             walks = mapper.absentees.catch_up(set(mapper.census.trusted()), tracer.at_once)
             sample = self._sample.trace_again(is_outdated)
             await tracer.tasks.gather([mapper.finish(), walks, sample])
             await tracer.tasks.gather([mapper.leads.finish(), tracer.pairings.finish()])
             await ledger.updated()
             main.absentees.adopt(mapper.absentees)
-            self._is_done[held], tracer.searched = True, set()  # a shard collects no cycles
-            self.running.remove(repair)
+            self._is_done[[*whole, *repair.held]] = True
+            tracer.searched.clear()  # a shard collects no cycles
             self.ended += 1
+        self.running.remove(repair)
 
-        self._prober.tasks.spawn(work())
-
-    async def _doubts_hold(self, passages: list[dict[str, Any]]) -> bool:
+    async def _doubts_hold(self, passages: list[_Passage]) -> bool:
         """A loop that has passed leaves links doubted, and false ones, as a balancer does."""
         tracer, probes = self._main.tracer, list[Sent]()
         doubted = [k for k in passages if (k["near"], k["far"], k["gap"]) in tracer.proving.doubted]
@@ -254,7 +266,7 @@ class Repairs:
         is_fresh = self._ledger.times_rerouted[tree] < constants.REPAIRS
         return is_fresh and self._prober.has_credit(tree)
 
-    def _new_tracer(self, passages: list[dict[str, Any]]) -> Tracer:
+    def _new_tracer(self, passages: list[_Passage]) -> Tracer:
         """With an empty graph, since the other offers links that are gone or never were. What was
         proved needs no proof again."""
         main = self._main.tracer
