@@ -76,6 +76,11 @@ groups:
         for: 5m
         annotations:
           summary: Nothing is watching the network, so a failure would raise no event.
+      - alert: HopfleetVantagesAreUnwatched
+        expr: max(hopfleet_unwatched_vantages{why!="new"}) > 0
+        for: 10m
+        annotations:
+          summary: Some vantages cannot watch their paths. `hopfleet status` names them.
       - alert: HopfleetWebhookIsFailing
         expr: min(hopfleet_webhook_waiting_events) > 0
         for: 10m
@@ -88,6 +93,10 @@ groups:
         expr: max(hopfleet_open_events{kind="link_down"} or last_over_time(hopfleet_open_events{kind="link_down"}[2m])) > 0
         annotations:
           summary: "{{ $value }} links are down. `hopfleet events` names them."
+      - alert: RouterIsDown
+        expr: max(hopfleet_open_events{kind="router_down"} or last_over_time(hopfleet_open_events{kind="router_down"}[2m])) > 0
+        annotations:
+          summary: "{{ $value }} routers are down. `hopfleet events` names them."
       - alert: WatchedPairIsUnreachable
         expr: max by (vantage, prefix) (hopfleet_pair_reachable or last_over_time(hopfleet_pair_reachable[2m])) == 0
         for: 3m

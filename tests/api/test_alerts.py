@@ -58,6 +58,8 @@ def test_a_disk_is_filling_only_by_a_days_trend(tmp_path, free, minutes, fires):
         ("map_router_overrun", 0, 1, "HopfleetRouterWasOverrun"),
         ("webhook_waiting_events", 0, 2, "HopfleetWebhookIsFailing"),
         ('open_events{kind="link_down"}', 0, 1, "LinkIsDown"),
+        ('open_events{kind="router_down"}', 0, 1, "RouterIsDown"),
+        ('unwatched_vantages{why="late"}', 0, 1, "HopfleetVantagesAreUnwatched"),
         ("pair_reachable", 1, 0, "WatchedPairIsUnreachable"),
         ("pair_path_changed", 0, 1, "WatchedPairIsRerouted"),
     ],
@@ -65,6 +67,10 @@ def test_a_disk_is_filling_only_by_a_days_trend(tmp_path, free, minutes, fires):
 def test_an_alert_fires_just_while_its_trouble_lasts(tmp_path, metric, well, ill, alert):
     series = {metric: f"{ill}+0x40 {well}+0x40"}
     assert [firing(tmp_path, series, minutes) for minutes in (160, 320)] == [{alert}, set()]
+
+
+def test_an_unused_link_pages_nobody(tmp_path):
+    assert not firing(tmp_path, {'open_events{kind="link_unused"}': "1+0x40"}, 160)
 
 
 def test_a_change_of_leader_resolves_no_alert(tmp_path):

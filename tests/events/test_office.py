@@ -12,9 +12,8 @@ from hopfleet.coordinator.calls import Observed, Office
 from hopfleet.coordinator.detours import Junction, Route
 from hopfleet.coordinator.events import mount_events
 from hopfleet.coordinator.state import State, as_record
-from hopfleet.coordinator.status import _unmapped, _unwatched
-from hopfleet.core.events import Kind
-from hopfleet.maps.manifest import Missing
+from hopfleet.coordinator.status import _blinded, _unwatched
+from hopfleet.core.events import Blindness, Kind
 from hopfleet.net import Role, Server, Unavailable
 from tests.coordinator.test_recovery import manifest, probing, rounds
 from tests.store.conftest import cluster  # noqa: F401
@@ -95,11 +94,9 @@ def test_the_status_says_when_nothing_monitors():
     assert not problem(5) and not problem(200, paused=True)
 
 
-@pytest.mark.parametrize("why", ["no_probes", "no_reply"])
-def test_the_status_names_an_agent_that_is_back_but_in_no_map(why):
-    def problem(alive, silent_s=0.5):
-        state = State().published(replace(manifest(1), missing=Missing({}, {"v2": why})))
-        return _unmapped(state, [calls.ShardReport(None, [], 0.5, silent_s)], alive)
+def test_the_status_names_an_agent_that_cannot_watch():
+    def problem(why):
+        return _blinded([calls.ShardReport(None, [], 0.5, 0.5, {"v2": why})])
 
-    assert problem({"v1", "v2"}).endswith("missed the last round: v2")
-    assert not problem({"v1"}) and not problem({"v2"}, silent_s=0.0)
+    assert problem(Blindness.MISSED).endswith("that no kept map has: v2")
+    assert problem(Blindness.LATE).endswith("too late: v2") and not problem(Blindness.NEW)

@@ -29,6 +29,15 @@ class Sketch:
     def mend(self, ends):
         return Change(Kind.LINK_UP, self.link(ends))
 
+    def drain(self, ends, cost=100):
+        return Change(Kind.METRIC, self.link(ends), cost=cost)
+
+    def at(self, name, kind, **more):
+        """The same change of all a router's links."""
+        edges = self.network.edges
+        links = edges["link"][edges["near"] == self.drawing.routers(name)[0]]
+        return [Change(kind, link, **more) for link in links.tolist()]
+
     def names(self, addresses):
         routers = (each and self.network.router_of(parse(each)) for each in addresses)
         return " ".join("*" if each is None else self.drawing.names[each] for each in routers)

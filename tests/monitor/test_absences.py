@@ -4,6 +4,8 @@ import pytest
 
 from hopfleet.core.tasks import Future
 from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.lab.simulator import Incident, Mishap
+from hopfleet.lab.simulator.watch import Watch
 from hopfleet.shard.dispatcher import Dispatcher
 from tests.monitor.scenes import FOR_GOOD_S, Scene
 
@@ -47,3 +49,33 @@ def test_a_pause_makes_no_vantage_late(spares):
     for watch.is_paused, seconds in (False, 5), (True, 30), (False, 10):
         for _ in range(seconds):
             assert not watch.run(1) and not watch.monitor.unwatched
+
+
+def without_agent(watch, directory, vantage):
+    """A round that it misses. It is back for the time after."""
+    watch.begin_round(directory / f"round at {watch.world.now:.0f}")
+    watch.stage._strike(Incident(0, Mishap.CRASH, "agent", vantage, FOR_GOOD_S))
+    while watch.has_round:
+        watch.run(1)
+    watch.run(130)
+
+
+@pytest.mark.parametrize("rounds", [1, 2])
+def test_a_vantage_that_has_missed_a_round_is_watched_once_it_is_back(rounds, tmp_path):
+    drawing = Drawing().sites("core A B e# last#", 2, 2).reroute("A B", "A Y B", FOR_GOOD_S)
+    drawing.reroute("up2 core", "up2 X core", FOR_GOOD_S)
+    watch = (scene := Scene(drawing, tmp_path / "first", watched=((2, 0),))).watch()
+    for _ in range(rounds):
+        without_agent(watch, tmp_path, 2)
+    watch.readings.clear()
+    for change in scene.fail("up2 core"), scene.fail("A B"), scene.mend("up2 core"):
+        watch.change(change)
+        watch.run(90)
+    assert scene.told(watch.events) == ["link_down up2 core", "link_down A B", "link_up up2 core"]
+    assert {each.vantage for each in watch.readings} == {"v002"} and not watch.monitor.unwatched
+
+
+def test_a_vantage_that_no_map_has_is_reported(spares, tmp_path):
+    without_agent(watch := spares.watch(), tmp_path, 2)
+    (alone := Watch(spares.network, spares.job, watch._charts[-1].baseline.map.directory)).run(10)
+    assert alone.monitor.unwatched == {"v002": "missed"}

@@ -12,7 +12,7 @@ from hopfleet.coordinator.catalogue import Catalogue
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.simulator import simulate
 from hopfleet.lab.simulator.watch import Watch
-from hopfleet.monitor.monitor import Chart
+from hopfleet.monitor.charts import Chart
 from hopfleet.monitor.sentinels import Sentinels
 from tests.coordinator.test_recovery import manifest
 

@@ -12,7 +12,7 @@ from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Source
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
 from hopfleet.maps.reader import Map
-from hopfleet.monitor.monitor import Chart
+from hopfleet.monitor.charts import Chart
 from hopfleet.monitor.wires import Wires
 from tests.monitor.scenes import FOR_GOOD_S, Scene, backbone, next_round, with_spare
 

@@ -8,11 +8,11 @@ from hopfleet.lab.emulator import Change, Kind, Routers
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate
 from hopfleet.monitor.baseline import Baseline, End
+from hopfleet.monitor.charts import Chart
 from hopfleet.monitor.courses import Course
 from hopfleet.monitor.impact import Impact
 from hopfleet.monitor.links import Links
 from hopfleet.monitor.locating import is_merely_mute
-from hopfleet.monitor.monitor import Chart
 from tests.monitor.scenes import FOR_GOOD_S, Scene, backbone, next_round
 from tests.support.known import known_issue
 

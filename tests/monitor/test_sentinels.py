@@ -10,13 +10,13 @@ from msgspec.structs import replace
 from hopfleet.core.job import Budget, Job, Settings, Targets
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Source
-from hopfleet.lab.simulator import Incident, Mishap, simulate
+from hopfleet.lab.simulator import simulate
 from hopfleet.lab.simulator.watch import Watch
 from hopfleet.maps.arrays import octets
 from hopfleet.maps.reader import Map
-from hopfleet.monitor.monitor import Chart, Monitor
+from hopfleet.monitor.charts import Chart
+from hopfleet.monitor.monitor import Monitor
 from tests.monitor.scenes import FOR_GOOD_S, Scene
-from tests.support.known import known_issue
 from tests.support.released import unpack
 
 
@@ -106,16 +106,3 @@ def test_a_new_monitor_reads_no_pair_as_mapped_before_it_has_asked_every_hop(tmp
     watch.run(70)
     assert len({each.pair for each in watch.readings}) == 12
     assert not any(each.as_mapped for each in watch.readings)
-
-
-@known_issue("An agent that has missed a round")
-def test_a_vantage_that_has_missed_a_round_is_watched_once_it_is_back(tmp_path):
-    drawing = Drawing().sites("core e# last#", 2, 2).reroute("up2 core", "up2 X core", FOR_GOOD_S)
-    watch = (scene := Scene(drawing, tmp_path / "first", watched=((2, 0),))).watch()
-    watch.begin_round(tmp_path / "second")
-    watch.stage._strike(Incident(0, Mishap.CRASH, "agent", 2, FOR_GOOD_S))
-    while watch.has_round:
-        watch.run(1)
-    watch.run(130)
-    watch.change(scene.fail("up2 core"))
-    assert watch.run(120)

@@ -12,7 +12,7 @@ from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate
 from hopfleet.lab.simulator import simulate
 from hopfleet.lab.simulator.watch import Watch
-from hopfleet.monitor.monitor import Chart
+from hopfleet.monitor.charts import Chart
 from hopfleet.monitor.stand_ins import has_left_the_job
 from tests.monitor.scenes import FOR_GOOD_S, Scene, Sketch, next_round
 

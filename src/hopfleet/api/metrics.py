@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
-from hopfleet.core.events import Kind, Monitoring, Reading
+from hopfleet.core.events import Blindness, Kind, Monitoring, Reading
 from hopfleet.core.status import FleetStatus, RoundStatus
 from hopfleet.maps.manifest import Manifest
 
@@ -85,6 +85,8 @@ def _events(seen: Monitoring) -> Iterator[Metric]:
         still_open,
     )
     yield _gauge("monitor_silent_seconds", "Since the monitor last reported.", seen.silent_s)
+    unwatched = {str(why): [*seen.unwatched.values()].count(why) for why in Blindness}
+    yield _family("unwatched_vantages", "That run, but cannot monitor.", "why", unwatched)
     yield _gauge("webhook_waiting_events", "Events that the webhook has yet to take.", seen.backlog)
     yield CounterMetricFamily("hopfleet_webhook_dropped_events", "From its queue.", seen.dropped)
 

@@ -12,7 +12,7 @@ from hopfleet.core.access import Entry
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import Booking, Slots
 from hopfleet.core.directory import Directory
-from hopfleet.core.events import Event, Reading
+from hopfleet.core.events import Blindness, Event, Reading
 from hopfleet.core.history import Memory
 from hopfleet.core.job import Copy
 from hopfleet.core.orders import Command, Obeyed, Order
@@ -112,6 +112,7 @@ class ShardReport(msgspec.Struct):
     vantages: list[str]
     share: float
     unwatched_s: float = 0.0  # since its monitor last reported, if it should have one
+    unwatched: dict[str, Blindness] = {}  # as that last reported
 
 
 class Office(msgspec.Struct, frozen=True):
@@ -127,6 +128,7 @@ class Observed(msgspec.Struct):
     readings: list[Reading]
     office: Office | None = None
     retired: list[str] = []
+    unwatched: dict[str, Blindness] = {}
 
 
 # Replicas. Only the leader takes a command.

@@ -15,7 +15,7 @@ from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.state import read_state
 from hopfleet.coordinator.view import View
 from hopfleet.core.errors import HopfleetError
-from hopfleet.core.events import READING_S, Event, Monitoring, Reading
+from hopfleet.core.events import READING_S, Blindness, Event, Monitoring, Reading
 from hopfleet.events.log import EventLog, LogEntry, Page, Query, encoded
 from hopfleet.events.render import headline
 from hopfleet.net import Peer, Server, Unavailable
@@ -51,6 +51,7 @@ class EventWriter:
         self._waiting: asyncio.Queue[tuple[LogEntry, asyncio.Future[None]]] = asyncio.Queue()
         self._grown = asyncio.Event()
         self._heard_at = -math.inf
+        self.unwatched: dict[str, Blindness] = {}
         self._readings: dict[str, tuple[float, Reading]] = {}
 
     async def run(self) -> None:
@@ -81,6 +82,7 @@ class EventWriter:
     def page(self, query: Query) -> Page:
         page = self.saved.page(query)
         page.monitoring = time.monotonic() < self._heard_at + SILENT_S
+        page.unwatched = self.unwatched
         return page
 
     def monitoring(self, mapped_at: float) -> Monitoring:
@@ -95,6 +97,7 @@ class EventWriter:
             readings=[reading for _, reading in self._readings.values()],
             backlog=saved.backlog if self._config.webhook else 0,
             dropped=saved.dropped,
+            unwatched=self.unwatched,
         )
 
     async def _take_over(self) -> None:
@@ -206,6 +209,7 @@ def mount_events(server: Server, view: View, writer: Callable[[], EventWriter | 
         async with turn:
             if report.office and not await _is_held(view, report.office):
                 raise Unavailable("this monitor is not in office")
+            ready().unwatched = report.unwatched
             await ready().report(report.events, report.readings, report.retired)
 
     async def tell(since: float, _: Peer) -> list[Event]:

@@ -11,8 +11,11 @@ from typing import NoReturn
 from hopfleet.core.events import Sink
 from hopfleet.core.job import Job
 from hopfleet.core.tasks import Future
-from hopfleet.monitor.monitor import Chart, Monitor
+from hopfleet.maps.manifest import read_manifest
+from hopfleet.monitor.charts import MOST_EARLIER, Chart
+from hopfleet.monitor.monitor import Monitor
 from hopfleet.planner.probing import Prober
+from hopfleet.store.transfer import together
 
 REPORT_S = 1.0
 FIRST_REST_S, LONGEST_REST_S = 5.0, 60.0
@@ -39,7 +42,24 @@ async def monitor(
         history = await sink.history(chart.needs_since(prober.now))
         running = Monitor(prober, chart, history, has_round)
         log.info("monitoring map %d after %.1f s", chart.manifest.version, monotonic() - began)
-        await _report(running, sink, running.conclude() if concludes else Future())
+        if concludes:
+            return await _report(running, sink, running.conclude())
+        async with AsyncExitStack() as held:
+            await together([_report(running, sink, Future()), look_back(running, chart, held)])
+
+    async def look_back(running: Monitor, chart: Chart, held: AsyncExitStack) -> None:
+        """A map is dear to read, so only once an agent runs that the later ones lack."""
+        version = chart.manifest.version
+        for _ in range(MOST_EARLIER):
+            while chart.lacking.isdisjoint(job.vantages[each].name for each in prober.alive):
+                await asyncio.sleep(REPORT_S)
+            if not (directory := await map_before(version, held)):
+                return
+            version = (manifest := read_manifest(directory)).version
+            if chart.is_helped_by(manifest):
+                chart = await asyncio.to_thread(Chart, job, directory, chart)
+                running.adopt(chart, await sink.history(chart.needs_since(prober.now)))
+                log.info("monitoring map %d too, for agents that have missed a round", version)
 
     async def conclude_before(chart: Chart) -> None:
         async with AsyncExitStack() as held:
@@ -67,7 +87,7 @@ async def _report(running: Monitor, sink: Sink, end: Future[None]) -> None:
         while True:
             is_last, (events, readings) = end.done, running.take()
             if events or running.is_watching:
-                await sink.report(events, readings, running.retired)
+                await sink.report(events, readings, running.retired, running.unwatched)
             if is_last:
                 return
             await asyncio.sleep(REPORT_S)

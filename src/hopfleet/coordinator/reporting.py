@@ -2,14 +2,14 @@
 
 import asyncio
 import time
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
 
 from hopfleet.coordinator.calls import HISTORY, MAX_EVENTS_BYTES, OPEN, REPORT, Observed, Office
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.state import LEADER, Seat
 from hopfleet.coordinator.view import View
-from hopfleet.core.events import READING_S, Event, Monitoring, Reading
+from hopfleet.core.events import READING_S, Blindness, Event, Monitoring, Reading
 from hopfleet.events.log import MAX_PAGE, Page, Query
 from hopfleet.net import Method, Refused, Unavailable
 from hopfleet.net.wire import Reply, Request
@@ -37,6 +37,7 @@ class FleetSink:
         self._view, self._office = View(config, replica), office
         self._reported_at = time.monotonic()
         self._readings: dict[str, Reading] = {}  # the last of each pair, which a new leader lacks
+        self.unwatched: dict[str, Blindness] = {}
         self._leader: Seat | None = None
 
     @property
@@ -54,14 +55,16 @@ class FleetSink:
         events: Sequence[Event],
         readings: Sequence[Reading] = (),
         retired: Collection[str] = (),
+        unwatched: Mapping[str, Blindness] | None = None,
     ) -> None:
+        self.unwatched = dict(unwatched or {})
         self._readings |= {each.pair: each for each in readings}
         if (leader := self._view.seats.get(LEADER)) != self._leader:
             since, self._leader = time.time() - READING_S, leader
             readings = [*(it for it in self._readings.values() if it.time > since), *readings]
         for start in range(0, len(events) or 1, MAX_PAGE):
             some = list(events[start : start + MAX_PAGE]), [] if start else list(readings)
-            await self._insist(REPORT, Observed(*some, self._office, [*retired]))
+            await self._insist(REPORT, Observed(*some, self._office, [*retired], self.unwatched))
         self._reported_at = time.monotonic()
 
     async def _insist(self, method: Method[Request, Reply], request: Request) -> Reply:

@@ -362,7 +362,8 @@ class _ShardRole(_Role):
         status = self.planner.status(monotonic())
         status.counters |= self._waits
         unwatched_s = self._sink.silent_s if self._sink else 0.0
-        return calls.ShardReport(status, names, self.job.settings.share, unwatched_s)
+        unwatched = self._sink.unwatched if self._sink else {}
+        return calls.ShardReport(status, names, self.job.settings.share, unwatched_s, unwatched)
 
     async def _identities(self, round: int, _: Peer) -> list[RouterLoad]:
         if self.place > 1:

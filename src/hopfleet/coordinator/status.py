@@ -14,6 +14,7 @@ from hopfleet.coordinator.crew import relays_among
 from hopfleet.coordinator.state import HELD, KEEPER, LEADER, STANDBY, Phase, Round, State, Tally
 from hopfleet.coordinator.tallies import Tallies
 from hopfleet.coordinator.view import ASK_TIMEOUT_S, REFRESH_S, View
+from hopfleet.core.events import Blindness
 from hopfleet.core.reports import RouterLoad, ShardStatus
 from hopfleet.core.status import AgentStatus, FleetStatus, ReplicaStatus, RoundStatus, WorkerStatus
 from hopfleet.net import Unavailable
@@ -133,7 +134,7 @@ async def gather_status(view: View) -> FleetStatus:
         or flapping(shards)
         or _unfit(crew)
         or _unwatched(state, reports)
-        or _unmapped(state, reports, alive)
+        or _blinded(reports)
         or _first({name: why for name, why in told.items() if name not in alive}),
         share=reports[0].share if reports else config.job.share,
         agents=[
@@ -193,16 +194,16 @@ def _unwatched(state: State, reports: Sequence[calls.ShardReport]) -> str | None
     return f"nothing has monitored the network for {silent_s:.0f} s, so a failure raises no event"
 
 
-def _unmapped(state: State, reports: Sequence[calls.ShardReport], alive: set[str]) -> str | None:
-    """The monitor has no sentinels for a vantage that its map lacks."""
-    last = state.manifest
-    if not (last and last.is_baseline and any(each.unwatched_s for each in reports)):
-        return None
-    reasons = last.missing.vantages
-    absent = {name for name in reasons if reasons[name] in ("no_probes", "no_reply")}
-    if not (names := sorted(absent & alive)):
-        return None
-    return f"nothing monitors the paths of agents that missed the last round: {_some(names)}"
+def _blinded(reports: Sequence[calls.ShardReport]) -> str | None:
+    """A new vantage is no problem, since the next round has it."""
+    unwatched = {name: why for each in reports for name, why in each.unwatched.items()}
+    for why, agents in {
+        Blindness.LATE: "whose probes come too late",
+        Blindness.MISSED: "that no kept map has",
+    }.items():
+        if names := sorted(name for name in unwatched if unwatched[name] is why):
+            return f"nothing monitors the paths of agents {agents}: {_some(names)}"
+    return None
 
 
 def _some(names: Sequence[str]) -> str:

@@ -1,6 +1,6 @@
 """Changes of the network, as the monitor confirms them and the fleet keeps them."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from enum import StrEnum
 from typing import Protocol, TypeAlias
 
@@ -13,11 +13,33 @@ READING_S = 300.0  # after which a pair's last trace says nothing about the pres
 
 class Kind(StrEnum):
     LINK_DOWN = "link_down"
+    LINK_UNUSED = "link_unused"
     LINK_UP = "link_up"
+    ROUTER_DOWN = "router_down"
+    ROUTER_UP = "router_up"
     REROUTED = "rerouted"
     UNREACHABLE = "unreachable"
     REACHABLE = "reachable"
     LATENCY = "latency"
+
+
+OF_LINKS = Kind.LINK_DOWN, Kind.LINK_UNUSED, Kind.LINK_UP, Kind.ROUTER_DOWN, Kind.ROUTER_UP
+RETURNS = Kind.LINK_UP, Kind.ROUTER_UP
+
+
+class Blindness(StrEnum):
+    """Why the monitor cannot watch from a vantage whose agent runs."""
+
+    LATE = "late"  # its probes are not sent in time
+    MISSED = "missed"  # it missed the last round, and no earlier map that is kept has it
+    NEW = "new"  # no round has had it
+
+
+class Link(msgspec.Struct, frozen=True):
+    """One direction, as in links.parquet."""
+
+    near: str
+    far: str
 
 
 class Example(msgspec.Struct, frozen=True):
@@ -75,10 +97,13 @@ class Event(msgspec.Struct, frozen=True, kw_only=True):
     asns: tuple[int, ...] = ()  # of a link: the origins that it served, if few and all known
     flapping: bool = False  # its further changes are held back until it has settled
     may_be_idle: bool = False  # a link that has lost its flows to a better route would look so too
+    router: str | None = None  # of a router: its listed name, or else an address
+    links: tuple[Link, ...] = ()  # of a link: in both directions; of a router: all of them
+    alternatives: tuple[Link, ...] = ()  # whose failure would give the same packets
 
     @property
     def is_outage(self) -> bool:
-        return self.kind in (Kind.LINK_DOWN, Kind.UNREACHABLE)
+        return self.kind in (Kind.LINK_DOWN, Kind.ROUTER_DOWN, Kind.UNREACHABLE)
 
     @property
     def is_shared(self) -> bool:
@@ -128,9 +153,10 @@ class Sink(Protocol):
         events: Sequence[Event],
         readings: Sequence[Reading] = (),
         retired: Collection[str] = (),
+        unwatched: Mapping[str, Blindness] | None = None,
     ) -> None:
-        """Return once a majority has the events, in this order. Repeats are harmless. `retired`
-        is all of `Monitor.retired`."""
+        """Return once a majority has the events, in this order. Repeats are harmless. The last
+        two are all of the monitor's."""
 
 
 class Monitoring(msgspec.Struct, kw_only=True):
@@ -142,3 +168,4 @@ class Monitoring(msgspec.Struct, kw_only=True):
     readings: list[Reading]
     backlog: int  # of the webhook
     dropped: int  # from that, untaken
+    unwatched: dict[str, Blindness] = {}  # by vantage

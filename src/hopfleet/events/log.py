@@ -9,7 +9,7 @@ from operator import attrgetter
 import msgspec
 from msgspec.structs import replace
 
-from hopfleet.core.events import Event, Kind, Reading, Witness
+from hopfleet.core.events import RETURNS, Blindness, Event, Kind, Reading, Witness
 
 MAX_KEPT = 10_000  # the latest; also the longest queue for the webhook
 MAX_OPEN = 10_000
@@ -31,6 +31,7 @@ class Page(msgspec.Struct):
     oldest: int = 0  # the lowest id that is still kept
     latest: int = 0  # the highest, whatever was asked for
     monitoring: bool = False  # a monitor is at work, so more may come
+    unwatched: dict[str, Blindness] = {}  # the vantages that it cannot watch from
 
 
 class Query(msgspec.Struct, frozen=True):
@@ -100,7 +101,7 @@ class EventLog(msgspec.Struct):
         subjects = {*self.open}.union(
             each.subject
             for each in self.events
-            if each.confirmed >= since - FOR_GOOD_S * (each.kind is Kind.LINK_UP)
+            if each.confirmed >= since - FOR_GOOD_S * (each.kind in RETURNS)
         )
         kept = {each.id: each for each in (*self.open.values(), *self.events)}
         further = self.released | {self.open[it].id: some for it, some in self.joined.items()}

@@ -1,10 +1,10 @@
 """Events in words."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from datetime import UTC, datetime
 from itertools import zip_longest
 
-from hopfleet.core.events import Event, Kind
+from hopfleet.core.events import Event, Kind, Link
 from hopfleet.maps.answers import DetailedRoute
 from hopfleet.maps.render import table
 
@@ -14,12 +14,19 @@ def headline(event: Event) -> str:
     subject += f" from {event.vantage}" * bool(event.vantage)
     link = " > ".join(filter(None, (event.near, event.far)))
     place = f" at {link}" * bool(link)
+    idle = ", or has lost its flows to a better route" * event.may_be_idle
     match event.kind:
         case Kind.LINK_DOWN:
-            text = f"link {link} is down"
-            text += ", or has lost its flows to a better route" * event.may_be_idle
+            text = f"link {link} is down{idle}"
+            text += f"; or else {_some(event.alternatives)} is down" if event.alternatives else ""
+        case Kind.LINK_UNUSED:
+            text = f"link {link} works, but its flows have left it"
         case Kind.LINK_UP:
             text = f"link {link} is up again"
+        case Kind.ROUTER_DOWN:
+            text = f"router {event.router} is down{idle}"
+        case Kind.ROUTER_UP:
+            text = f"router {event.router} is up again"
         case Kind.REROUTED:
             text = f"{subject} is {'rerouted' if event.state else 'routed as before'}{place}"
         case Kind.UNREACHABLE:
@@ -32,6 +39,12 @@ def headline(event: Event) -> str:
             before, after = event.rtt_before_ms or 0, event.rtt_after_ms or 0
             text = f"round trip of {subject}{place} went from {before:.1f} to {after:.1f} ms"
     return text + ", and is flapping" * event.flapping
+
+
+def _some(links: Sequence[Link]) -> str:
+    return f"{links[0].near} > {links[0].far}" + f" or one of {len(links) - 1} more" * (
+        len(links) > 1
+    )
 
 
 def moment(unix_time: float) -> str:
@@ -58,6 +71,8 @@ def in_full(event: Event) -> Iterator[str]:
         f"last normal {moment(event.last_normal)}, confirmed {moment(event.confirmed)}",
         f"vantages: {event.vantages:,}, prefixes: {event.prefixes:,}, by map {event.map}",
     ]
+    lines += (f"link {each.near} > {each.far}" for each in event.links)
+    lines += (f"or else {each.near} > {each.far}" for each in event.alternatives)
     if example := event.example:
         lines.append(f"{example.vantage} to {example.target} in {example.prefix}:")
         # A round asks few hops of one flow, so a gap in the earlier path need be no silence.

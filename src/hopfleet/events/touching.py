@@ -1,14 +1,15 @@
 """Which events concern a map's path, and which paths an event concerns."""
 
 from collections.abc import Iterable
-from itertools import islice, pairwise
+from contextlib import suppress
+from itertools import chain, islice, pairwise, zip_longest
 
 import numpy as np
 from msgspec.structs import replace
 
 from hopfleet.core import addresses
 from hopfleet.core.errors import InputError
-from hopfleet.core.events import Event, Kind
+from hopfleet.core.events import OF_LINKS, RETURNS, Event, Kind
 from hopfleet.core.prefix_table import keys_of
 from hopfleet.inputs.fields import parse_prefix
 from hopfleet.maps.answers import DetailedRoute, Pair
@@ -20,9 +21,9 @@ from hopfleet.maps.reader import Map
 MAX_TOUCHING = 20  # the latest
 BESIDE = 2  # hops from a link, within which its way round parts and rejoins
 DRAWS = 5  # for each pair that is wanted
+MOST_LINKS = 8  # of one event, across which those are drawn
 ANYWHERE = "::/0"
 
-_OF_LINKS = Kind.LINK_DOWN, Kind.LINK_UP
 _OF_REACH = Kind.UNREACHABLE, Kind.REACHABLE
 
 
@@ -56,9 +57,17 @@ class _Path:
         self._levels = [{i.router for i in hop.interfaces} for hop in route.hops if hop.interfaces]
 
     def touching(self, events: list[Event]) -> list[Event]:
-        ids = self._ids({end for each in events for end in (each.near, each.far) if end})
+        places = [(event, _places(event)) for event in events]
+        ids = self._ids({end for _, some in places for it in some for end in it if end})
         router: dict[str | None, str] = {i.address: i.router for i in self._map.interfaces(ids)}
-        return [it for it in events if self._is_touched(it, *map(router.get, (it.near, it.far)))]
+        return [
+            event
+            for event, some in places
+            if any(
+                self._is_touched(replace(event, near=near, far=far), *map(router.get, (near, far)))
+                for near, far in some
+            )
+        ]
 
     def _is_touched(self, event: Event, near: str | None, far: str | None) -> bool:
         """`near` and `far` are its ends' routers."""
@@ -68,12 +77,12 @@ class _Path:
         named = (event.vantage, route.vantage), (event.prefix, route.prefix), (event.asn, route.asn)
         if any(its not in (None, ours) for its, ours in named):
             return False
-        after = event.example.after if event.example and event.kind is Kind.LINK_UP else ()
+        after = event.example.after if event.example and event.kind in RETURNS else ()
         if event.far in after and not far:  # the map has the way round it
             at = after.index(event.far)
             around = after[max(at - BESIDE, 0) : at], after[at + 1 : at + 1 + BESIDE]
             return not any(map(crossed.isdisjoint, around))
-        if event.far and event.kind in _OF_LINKS + _OF_REACH:  # a failure cuts both directions
+        if event.far and event.kind in OF_LINKS + _OF_REACH:  # a failure cuts both directions
             is_back = any(far in a and near in b for a, b in pairwise(self._levels))
             # A loopback answers for all links into its router, so the near end counts too.
             is_untold = not near or any(hop.evidence == "unknown" for hop in route.hops)
@@ -110,6 +119,11 @@ class _Path:
     def _ids(self, texts: set[str]) -> Array:
         ids = self._map.address_ids(np.array([*map(addresses.parse, texts)], "S16"))
         return np.asarray(ids[ids != NONE])
+
+
+def _places(event: Event) -> list[tuple[str | None, str | None]]:
+    """Each near and far end. An earlier release has named only one direction of a link."""
+    return [(each.near, each.far) for each in event.links] or [(event.near, event.far)]
 
 
 def _shown(event: Event) -> list[Pair]:
@@ -162,8 +176,13 @@ def _across(map_: Map, event: Event, count: int) -> list[Pair]:
 
 def _drawn(map_: Map, event: Event, count: int) -> list[Pair]:
     """Pairs that it may touch."""
-    if event.kind in _OF_LINKS:
-        return _across(map_, event, count)
+    if event.kind in OF_LINKS:
+        drawn = []
+        for near, far in _places(event)[:MOST_LINKS]:
+            with suppress(InputError):
+                drawn.append(_across(map_, replace(event, near=near, far=far), count))
+        mixed = filter(None, chain(*zip_longest(*drawn)))
+        return [*{(each.vantage, each.prefix): each for each in mixed}.values()]
     prefixes = map_.targets_in(event.prefix) if event.prefix else _known_in_full(map_, event)
     if prefixes is None and event.asn:
         asns = map_.announcements.of_targets(np.arange(len(map_.index.prefixes.key)))

@@ -77,6 +77,7 @@ class Baseline:
         sources = {(each.name, each.address) for each in last.vantages if is_same}
         vantages[[(each.name, each.address) not in sources for each in job.vantages]] = NONE
         self.sender = inverse(vantages, len(last.vantages))  # each vantage's id in the job
+        self.is_watching = np.ones(len(last.vantages), bool)  # by vantage: it sends sentinels
         self.target = inverse(prefixes, len(table.key))  # and each prefix's
         self.flows = _Flows(job, self.sender, self.target)
         # By address. Those of one `router` surely are; those of one `identity` may be.

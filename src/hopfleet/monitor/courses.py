@@ -227,7 +227,7 @@ class Course:
         example, shown = self.example(), event.example
         is_same = shown and replace(shown, before=example.before, after=example.after) == example
         example = replace(example, before=shown.after if shown and is_same else ())
-        event = replace(event, kind=kind, state="", example=example, witnesses=())
+        event = replace(event, kind=kind, state="", example=example, witnesses=(), alternatives=())
         return replace(event, confirmed=now, may_be_idle=False, **times._asdict())
 
 

@@ -5,7 +5,7 @@ from collections.abc import Hashable
 from dataclasses import dataclass, field
 from typing import Any, NoReturn
 
-from hopfleet.core.probes import Result
+from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Future
 from hopfleet.planner.probing import Flow, Footprint, Prober
 
@@ -18,16 +18,16 @@ Pending = Future[Result | None]
 
 @dataclass
 class _Vantage:
-    waiting: dict[Pending, tuple[float, Flow]] = field(default_factory=dict)  # oldest first
+    waiting: dict[Pending, float] = field(default_factory=dict)  # since when, oldest first
     test: Pending | None = None
-    tested: Flow | None = None
+    quick: tuple[Flow, int, Footprint] | None = None
     overtaken: int = 0
 
 
 class Deliveries:
     """A prober on which a late vantage counts as away: its probes give None at once.
 
-    A slow probe may only be queued at a tight router. So the test is a probe to the first hop.
+    A slow probe may only be queued at a tight router. So the test repeats one that was quick.
     """
 
     def __init__(self, host: Prober) -> None:
@@ -47,19 +47,23 @@ class Deliveries:
     def probe(
         self, flow: Flow, hop_limit: int, footprint: Footprint, like: Hashable, wait_s: float = 0.0
     ) -> Pending:
-        own, waiting = Pending(), self._vantages[flow.vantage].waiting
+        own, it = Pending(), self._vantages[flow.vantage]
         if flow.vantage in self.late:
             self.tasks.resolve(own, None)
         else:
-            waiting[own] = self._host.now, flow
+            it.waiting[own], it.quick = self._host.now, it.quick or (flow, 1, ())
             asked = self._host.probe(flow, hop_limit, footprint, like, wait_s)
-            self.tasks.after(asked, self._deliver, waiting, own, asked)
+            self.tasks.after(asked, self._deliver, it, flow, own, asked)
         return own
 
-    def _deliver(self, waiting: dict[Pending, object], own: Pending, asked: Pending) -> None:
-        self._has_delivered |= asked.value is not None
-        if waiting.pop(own, None):
-            self.tasks.resolve(own, asked.value)
+    def _deliver(self, it: _Vantage, flow: Flow, own: Pending, asked: Pending) -> None:
+        result = asked.value
+        self._has_delivered |= result is not None
+        if (asked_at := it.waiting.pop(own, None)) is None:
+            return
+        self.tasks.resolve(own, result)
+        if result and result.outcome is Outcome.TIME_EXCEEDED and result.time < asked_at + LOOK_S:
+            it.quick = flow, result.hop_limit, [(result.responder, 1.0)]
 
     async def _run(self) -> NoReturn:
         while True:
@@ -79,8 +83,8 @@ class Deliveries:
             return
         if it.overtaken < LATE_LOOKS:
             self.late.discard(vantage)
-        asked_at, flow = next(iter(it.waiting.values()), (self._host.now, it.tested))
-        it.test, it.overtaken = None, 0
-        if flow and (vantage in self.late or asked_at < self._host.now - SLOW_S):
-            it.tested = flow.again()
-            it.test = self._host.probe(it.tested, 1, (), ("follow_up", "delivery"))
+        it.test, it.overtaken, slow_at = None, 0, self._host.now - SLOW_S
+        is_slow = next(iter(it.waiting.values()), slow_at) < slow_at
+        if it.quick and (is_slow or vantage in self.late):
+            flow, hop, footprint = it.quick
+            it.test = self._host.probe(flow.again(), hop, footprint, ("follow_up", "delivery"))

@@ -11,6 +11,7 @@ from hopfleet.core.events import Event
 from hopfleet.maps.arrays import NONE
 from hopfleet.monitor.baseline import FlowHop
 from hopfleet.monitor.courses import Course
+from hopfleet.monitor.inspections import Site
 from hopfleet.monitor.locating import Loss
 from hopfleet.monitor.wires import Wires
 
@@ -26,8 +27,9 @@ class Failure:
         self.is_mapped = False  # the link may have been down while the map was made
         self.has_sentinel = True
         self.flow_hops: list[FlowHop] = []  # that crossed it before
+        self.site: Site | None = None
         self.losses: list[Loss] = []  # all that it explains
-        self._named: list[Loss] = []  # those of its own wires
+        self.named: list[Loss] = []  # those of its own wires
         self._near, self._far = (parse(end or "::") for end in (event.near, event.far))
         nears, fars = (self._baseline.identities([end]) for end in (self._near, self._far))
         self._span = 2 + max(wires.gap[[*own]].tolist(), default=0)  # branches differ in length
@@ -40,7 +42,7 @@ class Failure:
         return self.returned_at == math.inf
 
     def name(self, loss: Loss) -> None:
-        self._named.append(loss)
+        self.named.append(loss)
         self.losses.append(loss)
         self.wires.add(loss.wire)
         self.ends.add(self._ends_of(loss.wire))
@@ -72,9 +74,27 @@ class Failure:
             for hop in (start, end)
         ]
 
+    def may_have_turned(self, course: Course, round: range) -> bool:
+        """Whether it can be why the flow goes round these hops of its path. Not if the flow gets
+        to the first as it did, by a router that has no way to this link."""
+        if not any(hop in round for hop in self.hops_on(course.listed)):
+            return False
+        parting = course.hops.get(round.start)
+        if parting is None or course.before.get(round.start) != parting:
+            return True
+        wires, identity = self._wires, self._baseline.identity.item
+        graph = nx.DiGraph(list(map(self._ends_of, wires.on(course.listed))))
+        graph.add_node(start := identity(course.ids[round.start]))
+        onward = {start, *nx.descendants(graph, start)}
+        return len(onward) == 1 or any(
+            near in onward and (far in onward or near == start) for near, far in self.ends
+        )
+
     def stops(self, course: Course) -> bool:
-        return self.lies_on(course.listed) and self.touches(
-            [course.last, course.hops.get(course.top - course.loops)]
+        return (
+            self.event.is_outage
+            and self.lies_on(course.listed)
+            and self.touches([course.last, course.hops.get(course.top - course.loops)])
         )
 
     def crossings(self, course: Course) -> list[int]:
@@ -89,8 +109,11 @@ class Failure:
         return [*mapped, *hops]
 
     def is_own(self, loss: Loss) -> bool:
-        if self._named:
-            return any(loss.wire == it.wire or loss.is_of_one_link(it) for it in self._named)
+        if self.event.router:
+            routers = self._baseline.routers([self._far])
+            return loss.wire in self.wires or not routers.isdisjoint(loss.routers)
+        if self.named:
+            return any(loss.wire == it.wire or loss.is_of_one_link(it) for it in self.named)
         baseline, far = self._baseline, self._baseline.address(loss.far)
         is_between = baseline.identities([self._near, self._far]) == {*self._ends_of(loss.wire)}
         is_at_once = loss.last_normal <= self.settled_at and not loss.working_siblings
@@ -102,7 +125,7 @@ class Failure:
 
     def has_idled(self, loss: Loss) -> bool:
         """Whether that wire has lost its flows because they crossed this link too."""
-        if loss.last_normal > self.settled_at or loss.is_the_end or self._is_sibling(loss):
+        if loss.last_normal > self.settled_at or loss.has_failed or self._is_sibling(loss):
             return False
         way_round = self.event.example.after if self.event.example else ()
         if text(self._baseline.address(loss.far)) in way_round and not loss.sightings:
@@ -118,7 +141,7 @@ class Failure:
 
     def has_relieved(self, loss: Loss) -> bool:
         """Whether that wire was on the way round, and its flows have gone back to this link."""
-        if not self.is_mapped or loss.last_normal > self.returned_at:
+        if not self.is_mapped or loss.last_normal > self.returned_at or loss.is_proven:
             return False
         if text(self._baseline.address(loss.far)) in self.event.beside:
             return False  # it had flows of its own while this link was up

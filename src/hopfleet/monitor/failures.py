@@ -1,14 +1,15 @@
-"""Links that are or have been down: their events, what they explain, and the damping of flaps."""
+"""Links and routers that have lost their flows: their events, their effects and their flaps."""
 
 from collections.abc import Callable, Sequence
 from functools import partial
 from itertools import groupby
 from operator import attrgetter
 
+import numpy as np
 from msgspec.structs import replace
 
 from hopfleet.core.addresses import parse, text
-from hopfleet.core.events import Event, Kind, Witness
+from hopfleet.core.events import Event, Kind, Link, Witness
 from hopfleet.maps.arrays import NONE
 from hopfleet.monitor import stand_ins
 from hopfleet.monitor.asking import Asker
@@ -16,14 +17,17 @@ from hopfleet.monitor.baseline import FlowHop
 from hopfleet.monitor.courses import Course, Times
 from hopfleet.monitor.effects import Failure
 from hopfleet.monitor.impact import Impact
-from hopfleet.monitor.locating import CONVERGENCE_S, Loss
+from hopfleet.monitor.inspections import Health
+from hopfleet.monitor.locating import CONVERGENCE_S, Loss, alternatives
 from hopfleet.monitor.returns import Answers, Vigil
+from hopfleet.monitor.reviews import Reviews, site_of, stated
 from hopfleet.monitor.wires import Wires
 from hopfleet.planner.probing import Prober
 
 # A link flaps if it fails so soon after its return. It must then stay up for a while, and longer
 # after a further flap, before it counts as back.
 FLAP_S, HOLDS_S = 600.0, (0.0, 45.0, 90.0)
+WAYS_IN = 4  # of a router, that are watched for its return
 
 
 class Failures:
@@ -37,15 +41,16 @@ class Failures:
         impact: Impact,
         emit: Callable[[Event], None],
         ended: Callable[[Failure], None],
+        reviews: Reviews,
     ) -> None:
         self._prober, self._asker, self._wires, self._impact = prober, asker, wires, impact
-        self._emit, self._ended = emit, ended
+        self._emit, self._ended, self._reviews = emit, ended, reviews
         self._known: dict[str, Failure] = {}  # the last of each subject
 
     def resume(self, story: Sequence[Event]) -> None:
         """Of earlier monitors, which may have had other maps."""
         wires, baseline, last = self._wires, self._wires.baseline, story[-1]
-        downs = [each for each in story if each.kind is Kind.LINK_DOWN]
+        downs = [each for each in story if each.state]
         event = downs[-1] if downs else last
         flows = self._witnessed(event, partial(stand_ins.flow_of, baseline, event))
         guesses = [it for it in self._witnessed(event, baseline.flow_near) if it not in flows]
@@ -59,15 +64,24 @@ class Failures:
             flow for wire in own for flow in self._answers(wire, wires.flow_hops(wire), not is_told)
         ]
         settled_at = event.first_seen + CONVERGENCE_S
-        failure = Failure(wires, event, {*own, *wires.back(near, far)}, settled_at)
+        failure = Failure(
+            wires, event, {*own, *wires.back(near, far), *self._of(event)}, settled_at
+        )
         for each in downs:
             failure.flaps = failure.flaps + 1 if each.flapping else 0
         failure.has_sentinel = any(map(wires.flow_hops, own))
-        if last.kind is Kind.LINK_UP:
+        if not last.state:
             failure.returned_at = last.confirmed
         is_old = story[0].last_normal <= baseline.finished or story[0] not in downs
         failure.is_mapped = is_old and failure.returned_at > baseline.started
         self._watch(failure, flows, guesses)
+
+    def _of(self, event: Event) -> list[int]:
+        """The wires of its links."""
+        wires, baseline = self._wires, self._wires.baseline
+        ends = ((parse(each.near), baseline.id(parse(each.far))) for each in event.links)
+        into = ((near, it) for near, far in ends if far != NONE for it in wires.into(far))
+        return [it for near, it in into if wires.upstream[it] in baseline.routers([near])]
 
     def _witnessed(self, event: Event, flow_of: Callable[[Witness], FlowHop]) -> list[Answers]:
         by_flow = groupby(event.witnesses, attrgetter("vantage", "target", "flow"))
@@ -87,6 +101,12 @@ class Failures:
         known = (each for each in self._known.values() if each.returned_at > since)
         return next((each for each in known if each.lies_on(path)), None)
 
+    def open_on(self, path: dict[int, int]) -> frozenset[Failure]:
+        return frozenset(each for each in self._open() if each.lies_on(path))
+
+    def has_changed_on(self, path: dict[int, int], since: float) -> bool:
+        return any(it.has_changed(since) and it.lies_on(path) for it in self._known.values())
+
     def that_stops(self, course: Course) -> Event | None:
         """The event of a failed link at which it is dropped or sent back."""
         return next((each.event for each in self._open() if each.stops(course)), None)
@@ -100,12 +120,12 @@ class Failures:
     def unexplained(self, course: Course) -> list[int]:
         """Its strange hops, but for those round a failed link or across one that has returned."""
         since, known = course.time - 2 * CONVERGENCE_S, self._known.values()
-        failed = [h for it in known if it.returned_at > since for h in it.hops_on(course.listed)]
+        failed = [it for it in known if it.returned_at > since and it.lies_on(course.listed)]
         crossed = {hop for each in known if each.is_mapped for hop in each.crossings(course)}
         return [
             hop
             for round, run in course.stretches()
-            if not any(each in round for each in failed)
+            if not any(each.may_have_turned(course, round) for each in failed)
             if crossed.isdisjoint(range(run[0] - 1, run[-1] + 2))
             for hop in run
         ]
@@ -118,43 +138,90 @@ class Failures:
         around = {way.get(hop + step) for way, hop in hops for step in (-1, 0)}
         return any(it.has_changed(since) and it.touches(around) for it in self._known.values())
 
+    def owns(self, loss: Loss) -> bool:
+        return any(each.is_own(loss) for each in self._open())
+
+    def has_router(self, address: int) -> bool:
+        """Whether an open event names its router."""
+        baseline = self._wires.baseline
+        dead = (parse(it.event.far or "::") for it in self._open() if it.event.router)
+        return baseline.router.item(address) in baseline.routers(dead)
+
     def absorb(self, loss: Loss) -> bool:
         """Add it to a failure that explains it, if one does."""
         if failure := next((each for each in self._open() if each.is_own(loss)), None):
             failure.name(loss)
         elif failure := next((each for each in self._open() if each.has_idled(loss)), None):
-            failure.losses.append(loss)
+            if loss.outlasts({wire for each in self._open() for wire in each.wires}):
+                failure = None
+            else:
+                failure.losses.append(loss)
         return bool(failure) or any(each.has_relieved(loss) for each in self._known.values())
 
-    def announce(self, loss: Loss, fellows: Sequence[int]) -> None:
-        """`fellows` are further wires of its link, whose paths count too."""
+    def announce(self, losses: Sequence[Loss], fellows: Sequence[int]) -> None:
+        """Of one link. `fellows` are further wires of it, whose paths count too."""
+        loss, event = losses[0], self._event(losses, fellows)
+        if loss.works and not loss.has_failed:
+            event = replace(event, kind=Kind.LINK_UNUSED, state="unused")
+        elif loss.may_be_idle:
+            event = replace(event, may_be_idle=True, alternatives=alternatives(loss, event.links))
+        self._begin(event, losses, self._witnesses(loss))
+
+    def announce_router(self, losses: Sequence[Loss]) -> None:
+        """Those into it come first."""
+        baseline, first = self._wires.baseline, losses[0]
+        (interface,) = baseline.map.interfaces(np.array([first.far]))
+        event = replace(self._event(losses, ()), kind=Kind.ROUTER_DOWN, router=interface.router)
+        into = [each for each in losses if each.routers[1] == first.routers[1]]
+        flows = [flow for each in into[:WAYS_IN] for flow in self._witnesses(each)]
+        self._begin(replace(event, subject=f"router {interface.router}"), losses, flows)
+
+    def _event(self, losses: Sequence[Loss], fellows: Sequence[int]) -> Event:
+        """A `link_down` that is named after the first, and counts the paths of all."""
+        loss = losses[0]
         wires, baseline, course = self._wires, self._wires.baseline, loss.courses[0]
-        near, far = (
-            course.before.get(course.flow_hop.hop - 1 - loss.gap),
-            baseline.address(loss.far),
-        )
+        near = course.before.get(course.flow_hop.hop - 1 - loss.gap)
         if near is None or not wires.joins(baseline.id(near), loss.far):
             near = baseline.address(loss.near)
-        flow_hops = dict.fromkeys([course.flow_hop, *wires.flow_hops(loss.wire)])
+        first = Link(text(near), text(baseline.address(loss.far)))
+        own = [*dict.fromkeys([*(it.wire for it in losses), *self._back(loss), *fellows])]
+        ends = [(wires.upstream.item(each), wires.far.item(each)) for each in own]
+        touched = self._impact.across(ends, [at for it in losses for at in it.flow_hops])
+        times = Times(loss.last_normal, min(each.first_seen for each in losses))
+        subject = f"link {first.near} {first.far}"
+        return replace(
+            course.event(Kind.LINK_DOWN, subject, "down", times, self._prober.now, touched),
+            near=first.near,
+            far=first.far,
+            links=(first, *map(wires.link, own[1:])),
+            beside=tuple(text(baseline.address(it)) for it in loss.beside),
+            asns=self._impact.asns_across(ends),
+            of_vantages=len(baseline.sender),
+        )
+
+    def _back(self, loss: Loss) -> list[int]:
+        return self._wires.back(loss.near, loss.far)
+
+    def _witnesses(self, loss: Loss) -> list[Answers]:
+        wires, baseline = self._wires, self._wires.baseline
+        flow_hops = dict.fromkeys([loss.courses[0].flow_hop, *wires.flow_hops(loss.wire)])
         # One origin's outage must not hide its return.
         pairs = *self.once_across(loss.wire), *loss.pairs
         flow_hops |= dict.fromkeys({baseline.origin.item(it.prefix): it for it in pairs}.values())
         # Another failure may change the near router's address, so it is asked only if need be.
         needs_near = wires.is_shared[loss.wire] or bool(loss.sightings)
-        flows = self._answers(loss.wire, [*{it[:3]: it for it in flow_hops}.values()], needs_near)
-        own = {loss.wire, *wires.back(loss.near, loss.far)}
-        ends = [(wires.upstream.item(each), wires.far.item(each)) for each in (*own, *fellows)]
-        touched = self._impact.across(ends, loss.flow_hops)
-        subject, times = f"link {text(near)} {text(far)}", Times(loss.last_normal, loss.first_seen)
-        event = course.event(Kind.LINK_DOWN, subject, "down", times, self._prober.now, touched)
-        event = replace(event, near=text(near), far=text(far), may_be_idle=loss.may_be_idle)
-        event = replace(event, beside=tuple(text(baseline.address(it)) for it in loss.beside))
-        asns, fleet = self._impact.asns_across(ends), len(baseline.sender)
-        event = replace(event, asns=asns, of_vantages=fleet)
-        returned = (each for each in self._known.values() if not each.is_down)
-        last = next((it for it in returned if own & it.wires or it.event.subject == subject), None)
-        failure = Failure(wires, event, own, loss.settled_at)
-        failure.name(loss)
+        return self._answers(loss.wire, [*{it[:3]: it for it in flow_hops}.values()], needs_near)
+
+    def _begin(self, event: Event, losses: Sequence[Loss], flows: list[Answers]) -> None:
+        def is_same(it: Failure) -> bool:
+            are_links = not (event.router or it.event.router)
+            return it.event.subject == event.subject or (are_links and bool(own & it.wires))
+
+        own = {*(each.wire for each in losses), *self._back(losses[0])}
+        last = next((it for it in self._known.values() if not it.is_down and is_same(it)), None)
+        failure = Failure(self._wires, event, own, max(each.settled_at for each in losses))
+        for each in dict.fromkeys(losses):
+            failure.name(each)
         self._fail(failure, last, flows)
 
     def _open(self) -> list[Failure]:
@@ -167,7 +234,7 @@ class Failures:
             is_flap = last.returned_at > self._prober.now - FLAP_S
             failure.flaps, failure.is_mapped = (last.flaps + 1) * is_flap, last.is_mapped
             # A map that was made as it changed may list its way round as a branch.
-            kept = ["subject", "near", "far", *["beside"] * last.is_mapped]
+            kept = ["subject", *["near", "far"] * (not event.router), *["beside"] * last.is_mapped]
             names = {name: getattr(last.event, name) for name in kept}
             failure.event = replace(event, flapping=is_flap, **names)
         self._emit(failure.event)
@@ -188,6 +255,7 @@ class Failures:
     ) -> None:
         self._known[failure.event.subject] = failure
         failure.flow_hops = [next(iter(each)) for each in flows]
+        failure.site = site_of(self._wires, failure.event, flows)
         vigil = Vigil(self._prober, self._asker, self._wires.baseline, flows, guesses)
         self._prober.tasks.spawn(self._follow(failure, vigil))
 
@@ -195,26 +263,43 @@ class Failures:
         """Until it is back and a sentinel watches it, or it has failed again."""
         prober, event = self._prober, failure.event
         if failure.is_down:
+            prober.tasks.spawn(self._reviews.follow(failure, self._restate))
             hold_s = HOLDS_S[min(failure.flaps, len(HOLDS_S) - 1)]
-            course, times = await vigil.await_return(event.confirmed, hold_s)
-            failure.returned_at = prober.now
-            self._emit(course.sequel(event, Kind.LINK_UP, times, prober.now))
-            self._ended(failure)
+            back = await vigil.await_return(event.confirmed, hold_s, lambda: failure.is_down)
+            if not back:
+                return
+            self._end(failure, *back)
         if not failure.has_sentinel:
             # A map that lacks a link which was up throughout may have found it idle.
             was_crossed = failure.returned_at > self._wires.baseline.started
             shows_it = partial(self._shows_relapse, failure)
             course, times = await vigil.await_relapse(shows_it, was_crossed)
+            with self._asker.inquiry():
+                health = await self._reviews.health(failure, is_thorough=True)
             if self._known.get(event.subject) is failure:
-                event = course.sequel(event, Kind.LINK_DOWN, times, prober.now)
-                event = replace(event, state="down", may_be_idle=True)
+                event = stated(course.sequel(event, event.kind, times, prober.now), health)
                 again = Failure(self._wires, event, failure.wires, times.first_seen + CONVERGENCE_S)
                 again.has_sentinel = False
-                self._fail(again, failure, vigil.flows)
+                if event.state:
+                    self._fail(again, failure, vigil.flows)
         elif not failure.is_mapped:
             await prober.until(failure.returned_at + FLAP_S)
             if self._known.get(event.subject) is failure:
                 del self._known[event.subject]
+
+    def _restate(self, failure: Failure, health: Health, course: Course, times: Times) -> None:
+        event = stated(course.sequel(failure.event, Kind.LINK_UP, times, self._prober.now), health)
+        if event.state:
+            failure.event = replace(event, witnesses=failure.event.witnesses)
+            self._emit(failure.event)
+        else:  # its links that stay idle get events of their own
+            self._end(failure, course, times)
+
+    def _end(self, failure: Failure, course: Course, times: Times) -> None:
+        kind = Kind.ROUTER_UP if failure.event.router else Kind.LINK_UP
+        failure.returned_at = self._prober.now
+        self._emit(course.sequel(failure.event, kind, times, self._prober.now))
+        self._ended(failure)
 
     def _shows_relapse(self, failure: Failure, course: Course) -> bool:
         """Whether it goes as it did while the map was made without that link."""

@@ -1,7 +1,7 @@
 """A sentinel on every wire, and what follows when its answer changes."""
 
 import math
-from collections.abc import Callable, Collection, Container, Iterable, Sequence
+from collections.abc import Callable, Collection, Container, Iterable, Iterator, Sequence
 from itertools import cycle, filterfalse
 
 import numpy as np
@@ -9,7 +9,7 @@ import numpy as np
 from hopfleet.core.addresses import Address
 from hopfleet.core.events import Event
 from hopfleet.core.tasks import Task, Turnstile
-from hopfleet.maps.arrays import NONE, Array
+from hopfleet.maps.arrays import NONE, Array, first_rows
 from hopfleet.monitor import locating, stand_ins
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import FlowHop
@@ -19,8 +19,11 @@ from hopfleet.monitor.crossings import Crossings
 from hopfleet.monitor.effects import Failure
 from hopfleet.monitor.failures import Failures
 from hopfleet.monitor.impact import Impact
+from hopfleet.monitor.inspections import Inspections
 from hopfleet.monitor.locating import Loss
+from hopfleet.monitor.reviews import Reviews
 from hopfleet.monitor.sentinels import TICK_S, Gate, Sentinels
+from hopfleet.monitor.visits import Visits
 from hopfleet.monitor.wires import Wires
 
 PERIOD_S, BUSY_PERIOD_S = 55.0, 15.0
@@ -29,6 +32,7 @@ MOST_CHECKS = 128  # at once
 FIRST_WITNESSES, TRACED = 2, 3  # of a wire's flows: those asked ahead of the rest, and traced
 RESTORED_AT_ONCE = 20
 NEW_FLOWS = 6  # that look for a wire which its own have left
+MOST_GREETED = 2000  # routers
 MOST_WAIT_S = 8.0  # for the check of a wire at a tight router
 
 
@@ -52,10 +56,13 @@ class Links:
         is_cut_off: Callable[[FlowHop], bool],
     ) -> None:
         self._prober, self._asker, self._wires, self._suspect = gate.prober, asker, wires, suspect
-        self.failures = Failures(gate.prober, asker, wires, impact, emit, self._revive_all)
+        visits = Visits(gate.prober, asker, wires.baseline)
+        inspections = Inspections(asker, wires, visits)
+        self._reviews = reviews = Reviews(gate.prober, asker, inspections, self._names_a_router)
+        self.failures = Failures(gate.prober, asker, wires, impact, emit, self._revive_all, reviews)
         self._crossings = Crossings(gate.prober, asker, wires)
         self._blame = Blame(
-            gate.prober, asker, self._crossings, self.failures, self.sweep, self._revive
+            gate, asker, self._crossings, inspections, self.failures, self.sweep, self._revive
         )
         self._impact, self._share = impact, impact.share[wires.far]
         self._strayed, self._is_cut_off = strayed, is_cut_off
@@ -70,6 +77,7 @@ class Links:
         it.flow_hop["hop"][len(wires) :] -= 1 + wires.gap
         self._is_watched = is_watched = wires.first["hop"] > 0
         it.begin(np.flatnonzero(np.append(is_watched, is_watched & wires.needs_near)))
+        gate.prober.tasks.spawn(visits.greet(self._busiest_routers()))
 
     async def sweep(self, wires: Iterable[int], since: float, in_turn: bool = False) -> list[Loss]:
         """Check those that have not been crossed `since`, and return the lost ones."""
@@ -101,6 +109,19 @@ class Links:
         is_favoured: Array = (self._share >= BUSY_SHARE) | listed[wires.near] | listed[wires.far]
         is_favoured[np.argsort(-self._share)[: int(BUSIEST * len(wires))]] = True
         return is_favoured
+
+    def _busiest_routers(self) -> Iterator[tuple[list[FlowHop], Address]]:
+        """Of those with several addresses or ways in, which it takes to tell that one is dead."""
+        wires, baseline = self._wires, self._wires.baseline
+        routers, ranked = baseline.router[wires.far], np.argsort(-self._share)
+        has_several = wires.is_shared | (np.bincount(baseline.router)[routers] > 1)
+        is_own = baseline.is_watching[wires.first["vantage"]] & self._is_watched
+        ranked = ranked[(has_several & self._is_favoured() & is_own)[ranked]]
+        for wire in ranked[np.sort(first_rows(routers[ranked]))][:MOST_GREETED].tolist():
+            yield wires.flow_hops(wire), baseline.address(wires.far.item(wire))
+
+    async def _names_a_router(self, loss: Loss) -> bool:
+        return await self._blame.names_a_router(loss)
 
     def _rows(self, wire: int) -> list[int]:
         return [wire, wire + len(self._wires)][: 1 + self._wires.needs_near.item(wire)]
@@ -232,6 +253,9 @@ class Links:
         with self._asker.inquiry():
             if loss.explained and not await loss.explained:
                 self._suspect(loss.courses[0].flow_hop, far)
+        self._prober.tasks.spawn(
+            self._reviews.follow_idle(loss, self._stands, self._blame.reconsider)
+        )
         for flow_hop in cycle(dict.fromkeys([*loss.flow_hops, *self._wires.flow_hops(loss.wire)])):
             await self._prober.sleep(self.sentinels.period_s.item(loss.wire))
             if not self._stands(loss):

@@ -4,14 +4,18 @@ The others lead only to it or from it, or their few flows were dealt out anew.
 """
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence, Set
 from dataclasses import dataclass
 from itertools import chain
 
+import networkx as nx
+
+from hopfleet.core.events import Link
 from hopfleet.core.tasks import Task
 from hopfleet.maps.arrays import NONE
 from hopfleet.monitor.baseline import FlowHop
-from hopfleet.monitor.courses import Approach, Course
+from hopfleet.monitor.courses import Course
+from hopfleet.monitor.inspections import Finding, Health, Site
 from hopfleet.monitor.wires import Wires
 
 # The same change can reach flows this much apart: as routers update, and while routing converges.
@@ -32,10 +36,13 @@ class Loss:
     courses: list[Course]  # of a few of those
     pairs: list[FlowHop]  # those, and others that the map takes to have crossed it
     origins: set[int]  # toward which it was still in use
-    approaches: Sequence[Approach] = ()  # to its far address
-    trial: Task[None] | None = None  # that traces those
+    finding: Finding | None = None  # of probes to its own addresses
+    trial: Task[None] | None = None  # that sends the first of those
+    examination: Task[None] | None = None  # and all that may tell
+    rivals: Sequence["Loss"] = ()  # that it was chosen from
+    is_proven: bool = False  # to have failed, after it had passed for idle
     ends_a_bypass: bool = False  # a wire that works, and fell idle with it, `is_bypassed`
-    verdict: Task[bool] | None = None  # whether it is borne out; a failure is announced then
+    verdict: Task[bool | None] | None = None  # whether it is borne out; a failure is announced then
     explained: Task[bool] | None = None  # by any failure
 
     def __post_init__(self) -> None:
@@ -97,6 +104,17 @@ class Loss:
         )
 
     @property
+    def is_gone_round(self) -> bool:
+        """A flow is back on its path while that still serves several origins."""
+        wires, shared = self.wires, self.wires.in_transit
+        return any(
+            it.meets(id) or not {*wires.after(id)}.isdisjoint(it.ids.values())
+            for it in self.courses
+            for id, hop in it.listed.items()
+            if shared[id] and hop >= it.listed.get(self.far, it.flow_hop.hop)
+        )
+
+    @property
     def has_lost_a_twin(self) -> bool:
         """It led to a last hop, and a flow now ends at another, right after its near router."""
         beyond, beside = (self.wires.after(end) for end in (self.far, self.near))
@@ -133,38 +151,55 @@ class Loss:
         return met.intersection(self.wires.after(self.near)) - {self.far}
 
     @property
-    def is_passable(self) -> bool:
-        """Probes to its far address still come straight from its near router."""
-        return any(self._is_near(it, it.end - 1 - self.gap) for it in self.approaches)
+    def site(self) -> Site:
+        return Site.of(self.wires, self.wire, self.courses)
 
     @property
-    def answers_across(self) -> bool:
-        """They are answered too, and no known parallel link has carried them."""
-        answered = (it for it in self.approaches if it.is_answered and not self.working_siblings)
-        return any(self._is_near(it, it.end - 1 - self.gap) for it in answered)
+    def health(self) -> Health:
+        return self.finding.health if self.finding else Health.UNTOLD
+
+    @property
+    def routers(self) -> list[int]:
+        """The near one, and the far one."""
+        return [*map(self.wires.baseline.router.item, (self.near, self.far))]
+
+    @property
+    def has_failed(self) -> bool:
+        """Whatever else has."""
+        return self.is_the_end or self.is_proven
+
+    @property
+    def is_passable(self) -> bool:
+        return bool(self.finding and self.finding.is_passable)
+
+    @property
+    def works(self) -> bool:
+        return self.health is Health.WORKS
 
     @property
     def may_be_idle(self) -> bool:
-        """Whether a better route would give the same packets. That drops none, empties no bundle
-        in part, and leaves the near router its direct route to the link's own addresses."""
-        router = self.wires.baseline.index.addresses.router  # a bundle may be a diamond otherwise
-        if self.is_cut or any(router[each] == router[self.far] for each in self.working_siblings):
-            return False
-        is_on_link = not (self.sightings or self.wires.ends_in_egress(self.wire))
-        return not is_on_link or not any(
-            self._is_near(it, hop - 1 - self.gap) for it in self.approaches for hop in it.hops
-        )
+        """Whether a better route would give the same packets. That drops none, and leaves the
+        near router its direct route to the link's own addresses."""
+        return self.health is Health.UNTOLD and not self.is_cut
 
-    def _is_near(self, approach: Approach, hop: int) -> bool:
-        baseline = self.wires.baseline
-        return baseline.router[self.near] in baseline.routers([approach.hops.get(hop)])
+    def outlasts(self, failed: Set[int]) -> bool:
+        """Whether most of its paths have a branch across it that needs none of those wires. That
+        is as good as before, so their failure has not taken its flows."""
+        wires, router = self.wires, self.wires.baseline.router.item
+        (near, far), lasting = self.routers, 0
+        for path, way in zip(self.paths, self.ways, strict=True):
+            graph = nx.DiGraph([(wires.upstream[it], router(wires.far[it])) for it in way - failed])
+            first, last = (router(end(path, key=path.__getitem__)) for end in (min, max))
+            graph.add_nodes_from([first, near, far, last])
+            lasting += nx.has_path(graph, first, near) and nx.has_path(graph, far, last)
+        return 2 * lasting > len(self.paths)
 
     def only_lacks_near(self, others: Sequence["Loss"]) -> bool:
         """Its far end still answers, and its near address has gone with another wire, which
         may have failed."""
         router = self.wires.baseline.router
         return bool(self.sightings) and any(
-            router[it.far] == router[self.near] and not it.answers_across for it in others
+            router[it.far] == router[self.near] and not it.works for it in others
         )
 
     @property
@@ -188,8 +223,7 @@ class Loss:
         ours, theirs = (
             {baseline.identity[it.near], baseline.identity[it.far]} for it in (self, other)
         )
-        # A router that is silent or answers from its egress does not show the link into it.
-        are_veiled = all(it.gap or wires.ends_in_egress(it.wire) for it in (self, other))
+        are_veiled = wires.is_veiled(self.wire) and wires.is_veiled(other.wire)
         has_same_start = baseline.identity[self.near] == baseline.identity[other.near]
         is_between = ours == theirs and not (has_same_start and self.working_siblings)
         return is_between or self.far == other.far or (are_veiled and has_same_start)
@@ -224,6 +258,23 @@ def contenders(losses: Sequence[Loss]) -> list[Loss]:
     ]
 
 
+def alternatives(loss: Loss, named: Collection[Link]) -> tuple[Link, ...]:
+    """The links that carried the same paths and are not shown to work. If its flows take what
+    may be a parallel link or another router, those out of its far router too."""
+    wires, table = loss.wires, loss.wires.baseline.index.addresses
+    counts = Counter(chain(*loss.ways))
+    found = [
+        wires.link(it.wire)
+        for it in loss.rivals
+        if counts[it.wire] >= AS_MANY * len(loss.ways) and not (it.works or it.may_be_crossed)
+    ]
+    if any(table.router[each] != table.router[loss.far] for each in loss.working_siblings):
+        far, onward = wires.link(loss.wire).far, wires.at(loss.far)[1]
+        found += [Link(far, wires.link(each).far) for each in onward if counts[each]]
+    fars = {each.far for each in named}
+    return tuple(each for each in dict.fromkeys(found) if each.far not in fars)[:MOST_BESIDE]
+
+
 def likeliest(losses: Sequence[Loss]) -> Loss:
     """Of wires that carried the same paths, in a row or side by side."""
     wires, identity = losses[0].wires, losses[0].wires.baseline.identity
@@ -243,6 +294,6 @@ def likeliest(losses: Sequence[Loss]) -> Loss:
             any(0 < path.get(each.far, NONE) < path.get(loss.far, NONE) for path in loss.paths)
             for each in losses
         )
-        return is_own_exit, loss.is_passable, failures, before
+        return loss.works, is_own_exit, loss.is_passable, failures, before
 
     return min(losses, key=doubts)

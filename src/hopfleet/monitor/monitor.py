@@ -2,61 +2,34 @@
 
 from collections.abc import Callable, Iterable
 from functools import partial
-from pathlib import Path
 from typing import NoReturn
 
 from msgspec.structs import replace
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.errors import HopfleetError
-from hopfleet.core.events import Event, Kind, Reading
-from hopfleet.core.job import Job
+from hopfleet.core.events import OF_LINKS, Blindness, Event, Kind, Reading
 from hopfleet.core.tasks import Future
-from hopfleet.maps.reader import Map
 from hopfleet.monitor.asking import Asker
-from hopfleet.monitor.baseline import Baseline, FlowHop
+from hopfleet.monitor.baseline import FlowHop
+from hopfleet.monitor.charts import HANDOVER_S, Chart
 from hopfleet.monitor.containment import ContainedProber
 from hopfleet.monitor.courses import Course
 from hopfleet.monitor.deliveries import Deliveries
 from hopfleet.monitor.ends import Ends
-from hopfleet.monitor.failures import FLAP_S
-from hopfleet.monitor.impact import Impact
 from hopfleet.monitor.links import Links
 from hopfleet.monitor.outages import Outages
-from hopfleet.monitor.pairs import Pairs, mapped_pairs
+from hopfleet.monitor.pairs import Pairs
 from hopfleet.monitor.reroutes import Reroutes
 from hopfleet.monitor.routes import Routes
-from hopfleet.monitor.samples import Samples
 from hopfleet.monitor.sentinels import TICK_S, Gate
 from hopfleet.monitor.silences import Silences
 from hopfleet.monitor.stand_ins import has_left_the_job
-from hopfleet.monitor.wires import Wires
 from hopfleet.planner.probing import Prober
 
-# A map may have taken in a change that nobody had time to confirm. So a monitor that starts so
-# soon after a round's end first concludes the map before, for so long at most.
-HANDOVER_S = 120.0
 LAST_LOOKS, LAST_LOOK_S = 8, 2.0  # that each rover takes then
 LAST_TRIES = 4  # if probing stalls meanwhile; the new map must get its turn
 UNSENT_S = 60.0  # without any sentinel, after which nothing is being watched
-
-
-class Chart:
-    """All that a monitor takes from a map. A large one needs seconds, so make it in a thread."""
-
-    def __init__(self, job: Job, map_dir: Path) -> None:
-        self.baseline = baseline = Baseline(job, Map(map_dir))
-        self.impact = Impact(baseline)
-        self.wires = Wires(baseline, self.impact.is_transit)
-        self.samples, self.pairs = Samples(baseline), mapped_pairs(self.wires)
-        self.manifest = baseline.map.manifest
-
-    def is_fresh(self, now: float) -> bool:
-        return now < self.baseline.finished + HANDOVER_S
-
-    def needs_since(self, now: float) -> float:
-        """From when its monitor must know the events that have ended."""
-        return min(self.baseline.started, now - FLAP_S)
 
 
 class Monitor:
@@ -66,6 +39,8 @@ class Monitor:
         self, host: Prober, chart: Chart, history: Iterable[Event], has_round: bool
     ) -> None:
         self._events: list[Event] = []
+        self._host, self._chart, self._has_round = host, chart, has_round
+        self._earlier: list[Monitor] = []
         self._prober = ContainedProber(host)
         self._deliveries = prober = Deliveries(self._prober)
         self._gate = gate = Gate(prober, chart.baseline, has_round)
@@ -83,17 +58,17 @@ class Monitor:
         self._ends = Ends(gate, asker, samples, self._routes.suspect)
         suspect = partial(self._routes.suspect, is_watched=True)
         self._pairs = Pairs(gate, asker, chart.pairs, emit, suspect, outages.is_lost)
-        self._ticks = [links.sentinels.tick, self._routes.tick, self._ends.tick, self._pairs.tick]
+        rovers = [] if chart.newer else [self._routes.tick, self._ends.tick]
+        self._ticks = [links.sentinels.tick, *rovers, self._pairs.tick]
         resume = {
-            Kind.LINK_DOWN: links.failures.resume,
-            Kind.LINK_UP: links.failures.resume,
+            **dict.fromkeys(OF_LINKS, links.failures.resume),
             Kind.UNREACHABLE: outages.resume,
             Kind.REACHABLE: outages.resume,
             Kind.REROUTED: reroutes.resume,
             Kind.LATENCY: self._pairs.resume,
         }
         stories: dict[str, list[Event]] = {}
-        for event in history:
+        for event in (it for it in history if it.kind in OF_LINKS or chart.may_tell(it)):
             stories[event.subject] = [*stories.pop(event.subject, ()), event]
         self._told_at = {subject: story[-1].confirmed for subject, story in stories.items()}
         # Open outages that nothing is left to show. They go on if their targets come back.
@@ -110,10 +85,17 @@ class Monitor:
         return self._gate.prober.now < self._gate.sent_at + UNSENT_S
 
     @property
-    def unwatched(self) -> dict[str, str]:
+    def unwatched(self) -> dict[str, Blindness]:
         """By name: the vantages that have an agent and are of no use, and why."""
-        vantages = self._gate.baseline.job.vantages
-        return {vantages[each].name: "late" for each in self._deliveries.late}
+        oldest, vantages = [self, *self._earlier][-1], self._gate.baseline.job.vantages
+        alive = (vantages[each].name for each in self._host.alive)
+        found = {name: why for name in alive if (why := oldest._chart.unmapped.get(name))}
+        late = (each for it in (self, *self._earlier) for each in it._deliveries.late)
+        return found | {vantages[each].name: Blindness.LATE for each in late}
+
+    def adopt(self, earlier: Chart, history: Iterable[Event]) -> None:
+        """Watch from the vantages that later maps lack, too."""
+        self._earlier.append(Monitor(self._host, earlier, history, self._has_round))
 
     def conclude(self) -> Future[None]:
         """Take a last look at everything. Done once all that it has found is reported."""
@@ -121,6 +103,8 @@ class Monitor:
 
     def stop(self, error: Exception | None = None) -> None:
         self._prober.tasks.error = error or HopfleetError("another monitor has taken over")
+        for each in self._earlier:
+            each.stop(error)
 
     def take(self) -> tuple[list[Event], list[Reading]]:
         """What is new since the last call. Raises the exception that has ended it, if one has."""
@@ -128,6 +112,8 @@ class Monitor:
             raise error
         events, readings = self._events, list(self._pairs.readings.values())
         self._events, self._pairs.readings = [], {}
+        for more, further in (each.take() for each in self._earlier):
+            events, readings = events + more, readings + further
         return events, readings
 
     async def _run(self, resumptions: list[Callable[[], None]]) -> NoReturn:
@@ -179,6 +165,8 @@ class Monitor:
     def _emit(self, event: Event) -> None:
         """What no sentinel has seen as it was, the round has. An earlier monitor's clock may have
         been ahead."""
+        if not self._chart.may_tell(event):
+            return
         baseline = self._gate.baseline
         last_normal = event.last_normal if event.last_normal > 0 else baseline.started
         self.retired.discard(event.subject)

@@ -13,6 +13,7 @@ from hopfleet.maps.arrays import NONE
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import FlowHop
 from hopfleet.monitor.courses import Course, Times
+from hopfleet.monitor.detours import Detours
 from hopfleet.monitor.impact import Touched, scaled
 from hopfleet.monitor.links import Links
 from hopfleet.monitor.locating import CONVERGENCE_S
@@ -59,6 +60,7 @@ class Reroutes:
         self._gate, self._prober, self._baseline = gate, gate.prober, gate.baseline
         self._asker, self._samples, self._emit, self._strayed = asker, samples, emit, strayed
         self._links, self._failures = links, links.failures
+        self.detours = Detours(asker, links.failures)
         self._known: dict[int, _Reroute] = {}  # by origin
 
     def resume(self, story: Sequence[Event]) -> None:
@@ -112,7 +114,7 @@ class Reroutes:
             return
         # The map may lack the branch by which one vantage crossed a failed link.
         is_alone = all(each.flow_hop.vantage == flow_hop.vantage for each in others)
-        if is_alone and failures.is_beside(first):
+        if is_alone and failures.is_beside(first) and not self.detours.further(first):
             return
         if not is_watched and await self._is_told(first):
             return
@@ -130,7 +132,8 @@ class Reroutes:
 
     def _moves(self, course: Course) -> list[int]:
         """Its new hops that no link explains. A link may have changed its answers elsewhere."""
-        return [*filter(course.has_moved_at, self._failures.unexplained(course))]
+        hops = {*self._failures.unexplained(course), *self.detours.further(course)}
+        return [*filter(course.has_moved_at, sorted(hops))]
 
     async def _is_told(self, course: Course) -> bool:
         """Whether other origins' events stand for it: a balancer has gained a branch, which many

@@ -36,11 +36,13 @@ class Vigil:
         self._prober, self._asker, self._baseline, self.flows = prober, asker, baseline, flows
         self._given, self._guesses = flows, guesses
 
-    async def await_return(self, since: float, hold_s: float) -> tuple[Course, Times]:
-        """The link must stay up for `hold_s`."""
+    async def await_return(
+        self, since: float, hold_s: float, is_open: Callable[[], bool]
+    ) -> tuple[Course, Times] | None:
+        """The link must stay up for `hold_s`. None once its event has ended otherwise."""
         prober, turns = self._prober, count()
         down_at = traced_at = since
-        while True:
+        while is_open():
             look_s = min(FIRST_LOOK_S + LOOK_PART * (down_at - since), LAST_LOOK_S)
             await prober.sleep(look_s)
             turn, present, began = next(turns), self._present(), prober.now
@@ -58,8 +60,9 @@ class Vigil:
                 seen_at = prober.now
                 is_up = await self._stays_up(hold_s)
                 if is_up and (shown := await self._asker.traces([_far(self.flows[0])])):
-                    return shown[0], Times(down_at, seen_at)
+                    return (shown[0], Times(down_at, seen_at)) if is_open() else None
             down_at = began
+        return None
 
     async def await_relapse(
         self, shows_it: Callable[[Course], bool], was_crossed: bool

@@ -111,7 +111,8 @@ class Routes:
                 return None
             if not (expected or is_watched):  # its sentinel may have drawn the last refusal
                 await self._prober.sleep(PATIENT_S / 2)
-            course = await self._asker.trace(flow_hop)
+            if not (course := await self._asker.trace(flow_hop)).is_lost:
+                await self._reroutes.detours.compare(course)
         finally:
             self._turnstile.leave()
         return course if course.is_lost or self._reroutes.is_news(course, is_watched) else None

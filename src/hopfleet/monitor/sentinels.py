@@ -98,6 +98,7 @@ class Sentinels:
 
     def begin(self, rows: Array) -> None:
         """At random times, so that no path's probes come together."""
+        rows = rows[self._gate.baseline.is_watching[self.flow_hop["vantage"][rows]]]
         self.due[rows] = self._gate.prober.now + self._gate.random.uniform(0, self.period_s[rows])
 
     def hasten(self, within_s: float) -> None:

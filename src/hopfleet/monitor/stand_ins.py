@@ -10,7 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from hopfleet.core.addresses import parse
-from hopfleet.core.events import Event, Kind, Witness
+from hopfleet.core.events import OF_LINKS, Event, Witness
 from hopfleet.maps.arrays import NONE
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import Baseline, End, FlowHop
@@ -66,7 +66,7 @@ def has_left_the_job(baseline: Baseline, event: Event) -> bool:
     has_others = event.vantages > len({each.vantage for each in witnesses})
     has_others |= is_everyones(baseline, event)
     kept = [each for each in witnesses if each.vantage in names or has_others]
-    if event.kind is Kind.LINK_DOWN:
+    if event.kind in OF_LINKS:
         return bool(witnesses) and not (kept and _may_be_behind(baseline, event))
     is_sample = event.prefixes > len({each.target for each in witnesses})
     if kept and is_sample and (baseline.target[baseline.origin == event.asn] != NONE).any():

@@ -9,7 +9,8 @@ from itertools import pairwise
 
 import numpy as np
 
-from hopfleet.core.addresses import Address, share_a_link
+from hopfleet.core.addresses import Address, share_a_link, text
+from hopfleet.core.events import Link
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, distinct, find, hashed, inverse, run_starts
@@ -29,6 +30,7 @@ class Wires:
         self.baseline, index, router = baseline, baseline.index, baseline.router
         links = index.links.take(index.links.doubt == 0)
         keys = link_key(links.far, router[links.near], links.gap)
+        self.in_transit = in_transit
         self._key, rows = np.unique(keys, return_index=True)
         self.far, self.upstream, self.gap = link_of(self._key)
         self.near = links.near[rows]  # one of the upstream router's addresses
@@ -110,6 +112,31 @@ class Wires:
         router = self.baseline.router
         into = (it for it in into if self.upstream[it] != router[near])
         return [it for it in into if mates or identity[self.near[it]] == identity[far]]
+
+    def at(self, address: int) -> tuple[list[int], list[int]]:
+        """Those into its router, and those out of it."""
+        router = self.baseline.router
+        into, out = router[self.far] == router[address], self.upstream == router[address]
+        return np.flatnonzero(into & ~out).tolist(), np.flatnonzero(out & ~into).tolist()
+
+    def akin(self, wire: int) -> list[int]:
+        """The others that may be of its link, in either direction."""
+        identity, ends = self.baseline.identity, (self.near.item(wire), self.far.item(wire))
+        (near, far), nears, fars = identity[[*ends]], identity[self.near], identity[self.far]
+        is_between = (nears == near) & (fars == far) | (nears == far) & (fars == near)
+        found = {*np.flatnonzero(is_between).tolist(), *self.back(*ends), *self.into(ends[1])}
+        for each in [wire, *found]:
+            if self.is_veiled(each):
+                onward = np.flatnonzero(nears == nears[each]).tolist()
+                found.update(filter(self.is_veiled, onward))
+        return sorted(found - {wire})
+
+    def is_veiled(self, wire: int) -> bool:
+        """A router that is silent or answers from its egress does not show the link into it."""
+        return bool(self.gap[wire]) or self.ends_in_egress(wire)
+
+    def link(self, wire: int) -> Link:
+        return Link(*(text(self.baseline.address(it.item(wire))) for it in (self.near, self.far)))
 
     def flow_hops(self, wire: int) -> list[FlowHop]:
         return list(dict.fromkeys(flow_hops_in(self.witnesses[wire])))

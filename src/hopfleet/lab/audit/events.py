@@ -9,6 +9,13 @@ from hopfleet.core.addresses import parse
 from hopfleet.core.events import Event, Kind
 from hopfleet.lab.emulator import Change, Network
 
+_CAUSES = {
+    Kind.LINK_UNUSED: ["metric"],
+    Kind.LINK_UP: ["link_up", "metric"],
+    Kind.ROUTER_DOWN: ["link_down"],
+    Kind.ROUTER_UP: ["link_up"],
+}
+
 
 @dataclass
 class EventScore:
@@ -30,7 +37,9 @@ def score_events(
     score = EventScore()
     for event in events:
         earlier = [each for each in reversed(changes) if each.at_s <= event.confirmed]
-        alike = (each for each in earlier if each.kind.value == event.kind.value)
+        alike = (
+            each for each in earlier if each.kind.value in _CAUSES.get(event.kind, [event.kind])
+        )
         cause = next((each for each in alike if _has_place(network, event, each)), None)
         if cause and cause not in score.named:
             score.named[cause] = event
@@ -50,6 +59,8 @@ def _has_place(network: Network, event: Event, change: Change) -> bool:
             network.classes_of_origin(change.subject) if is_of_origin else [change.subject]
         )
     ends, edges = _ends(network, change), network.edges
+    if event.router:
+        return network.router_of(parse(event.far or "::")) in ends
     named = {network.router_of(parse(each or "::")) for each in (event.near, event.far)}
     # No probe shows a silent router, so its neighbours stand for it.
     mute = {each for each in ends if network.mute[each]}

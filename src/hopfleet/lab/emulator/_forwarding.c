@@ -169,7 +169,8 @@ static int nearer_end(Forwarder *self, const Edge *link, int router) {
     const Domain *domain = AT(Domain, DOMAINS, own);
     int first = domain->first_router, size = domain->routers;
     const uint16_t *to = AT(uint16_t, DISTANCES, domain->first_distance + router - first);
-    return to[(link->near - first) * size] < to[(link->far - first) * size] ? link->near : link->far;
+    int lead = to[(link->far - first) * size] - to[(link->near - first) * size];
+    return lead > 0 || (!lead && link->near < link->far) ? link->near : link->far;
 }
 
 static int transient_on(Forwarder *self, int edge, const Prefix *to) {

@@ -19,7 +19,8 @@ from hopfleet.lab.simulator.faults import Conditions
 from hopfleet.lab.simulator.run import QUIET, Stage
 from hopfleet.lab.simulator.world import World
 from hopfleet.maps.build import build
-from hopfleet.monitor.monitor import Chart, Monitor
+from hopfleet.monitor.charts import MOST_EARLIER, Chart
+from hopfleet.monitor.monitor import Monitor
 from hopfleet.shard.keeper import Keeper
 from hopfleet.shard.shard import Shard
 
@@ -117,10 +118,17 @@ class Watch:
 
     def _start_monitor(self, turn: int) -> None:
         self._turn, chart = turn, self._charts[turn]
-        history = self.log.history(chart.needs_since(START + self.world.now) - START)
-        told = [_later(each, START) for each in history]
-        self.monitor = Monitor(self._prober, chart, told, self.has_round)
+        self.monitor = Monitor(self._prober, chart, self._history(chart), self.has_round)
         self._concluded = Future[None]() if chart is self._charts[-1] else self.monitor.conclude()
+        for whole in reversed(self._charts[:-1][-MOST_EARLIER:] * (chart is self._charts[-1])):
+            if chart.is_helped_by(whole.manifest):
+                chart, times = Chart(self._job, whole.baseline.map.directory, chart), whole.baseline
+                chart.baseline.started, chart.baseline.finished = times.started, times.finished
+                self.monitor.adopt(chart, self._history(chart))
+
+    def _history(self, chart: Chart) -> list[Event]:
+        history = self.log.history(chart.needs_since(START + self.world.now) - START)
+        return [_later(each, START) for each in history]
 
 
 def _later(event: Event, seconds: float) -> Event:
