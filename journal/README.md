@@ -101,6 +101,7 @@ Each entry gives a problem, the options that were tried, and their figures at th
 - [Calls between processes](calls.md)
 - [One line for each agent](relays.md)
 - [Sending on another machine's clock](agent-timing.md)
+- [Late agents](late-agents.md)
 - [Agents keep the blocklist, and maps have ids](agents-keep-the-blocklist.md)
 - [The operator's word, in place of guessing](the-operators-word.md)
 - [Credentials for readers](readers-credentials.md)

@@ -61,14 +61,15 @@ def find_etcd() -> str:
     return path
 
 
-def check_etcd() -> None:
-    """Refuse one that would form a cluster, but fail at a member's first restart."""
+def check_etcd() -> tuple[int, int]:
+    """Its minor release. Refuse one that would form a cluster, but fail at a member's restart."""
     said = subprocess.run([path := find_etcd(), "--version"], capture_output=True).stdout
     if not (found := re.search(rb"etcd Version: ((\d+)\.(\d+)\S*)", said)):
         raise InputError(f"`{path} --version` gives no version of etcd")
-    if (int(found[2]), int(found[3])) < LEAST_VERSION:
+    if (release := (int(found[2]), int(found[3]))) < LEAST_VERSION:
         least = ".".join(map(str, LEAST_VERSION))
         raise InputError(f"{path} is etcd {found[1].decode()}; hopfleet needs {least} or later")
+    return release
 
 
 async def run_etcd(

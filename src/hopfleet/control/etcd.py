@@ -66,6 +66,17 @@ class Gateway:
             return float(found["count"]), float(found["sum"])
         raise Unavailable(f"etcd at {endpoint} gave no figures on its disk")
 
+    async def cluster_release(self, endpoint: str) -> tuple[int, ...]:
+        """The minor release that a member's cluster speaks, or () if that is not decided yet."""
+        with suppress(aiohttp.ClientError, OSError, KeyError, ValueError):
+            async with (
+                asyncio.timeout(TIMEOUT_S),
+                self._session.get(f"https://{endpoint}/version") as response,
+            ):
+                said = (await response.json())["etcdcluster"]
+            return tuple(map(int, re.findall(r"\d+", said)[:2]))
+        raise Unavailable(f"etcd at {endpoint} gave no version")
+
     async def lists_members(self, peer_url: str) -> bool:
         """As a member without a log asks of the others when it starts. This needs no leader."""
         with suppress(aiohttp.ClientError, OSError):

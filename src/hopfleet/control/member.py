@@ -23,7 +23,7 @@ import msgspec
 from msgspec.structs import replace
 
 from hopfleet.control import membership, refuge
-from hopfleet.control.daemon import Member, find_etcd, run_etcd
+from hopfleet.control.daemon import Member, check_etcd, find_etcd, run_etcd
 from hopfleet.control.etcd import NO_OP, WRITE_TIMEOUT_S, EtcdStore, Gateway, Json
 from hopfleet.control.losses import Losses
 from hopfleet.control.placing import Placing
@@ -63,6 +63,7 @@ SEAT_S = 15.0  # for it to hear of the plan and start
 CATCH_UP_S = 60.0  # then a learner starts over
 STRANDED_S = 30.0  # many elections
 QUIET_WAIT_S = 5.0  # a longer wait is explained in the log
+RECHECK_S = 10.0  # for an etcd that is too old to be replaced
 STALL_S = 5.0  # a few elections
 ATTEMPT_S = 5 * SURVEY_TIMEOUT_S  # for the members of a plan to come to it too
 PARDON_S = 2 * ATTEMPT_S  # then a member that has failed is worth another try
@@ -189,12 +190,23 @@ class _Guard:
             while True:
                 with suppress(Unavailable):
                     await self._cluster.go_through(other.client)
+                    await self._until_new_enough(other)
                     if may_join is None or await may_join(other.name):
                         return await self._cluster.go_through(other.client)
                 await asyncio.sleep(2 * WAITING_POLL_S)
 
         others = (each for each in self._members if each != self._me)
         await _first(*map(until_let_in, others), asyncio.sleep(math.inf))
+
+    async def _until_new_enough(self, other: Member) -> None:
+        """No etcd joins a cluster of a later release, so it would give up its log for nothing."""
+        with suppress(InputError):  # then its start fails too, and says why
+            while (theirs := await self._gateway.cluster_release(other.client)) > (
+                ours := await asyncio.to_thread(check_etcd)
+            ):
+                releases = (".".join(map(str, each)) for each in (ours, theirs))
+                log.error("%s has etcd %s, but needs %s to rejoin", self._me.name, *releases)
+                await asyncio.sleep(RECHECK_S)
 
     async def _wait_for_plan(self, disk: Disk) -> Plan | None:
         loop = asyncio.get_running_loop()
