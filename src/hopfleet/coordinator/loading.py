@@ -14,6 +14,7 @@ from contextlib import asynccontextmanager, closing, suppress
 from pathlib import Path
 from typing import NamedTuple
 
+from msgspec import DecodeError
 from msgspec.structs import replace
 
 from hopfleet.coordinator import calls
@@ -287,7 +288,7 @@ class _Loader:
             job = self._config.job.load()
             is_first = not self._state.has_made(self._config.only_round or 0)  # of `hopfleet map`
             is_meant = asked or is_first or self._state.is_reloaded
-            lost = losses(saved, job) if saved else []
+            lost = await self._losses(saved, job)
             if lost and not is_meant:
                 raise InputError(f"the files would {'; '.join(lost)}: {_IF_MEANT}")
             return Wanted(job, self._replica, _lifting(lifted(saved, job) + lost) if saved else ())
@@ -312,7 +313,7 @@ class _Loader:
         source = self._replica if self._replica in edit.holders else edit.holders[0]
         job = await self._take(source, survey.copies[source], asked)
         lifts = lifted(saved, job) if saved else []
-        lost = losses(await self._whole(saved) or saved, job) if saved else []
+        lost = await self._losses(saved, job)
         if (lifts and edit.doubt) or (lifts + lost and not asked):
             advice = edit.doubt or _IF_MEANT
             raise InputError(f"the files on {source} would {'; '.join(lifts + lost)}: {advice}")
@@ -323,6 +324,13 @@ class _Loader:
         return Wanted(
             job, None if is_as_before else source, _lifting(lifts + lost) + _left(survey, job)
         )
+
+    async def _losses(self, saved: Job | None, job: Job) -> list[str]:
+        idle, last = set[str](), self._state.manifest
+        if last and last.missing.vantages:  # the record names only a few
+            with suppress(NotKept, DecodeError):
+                idle = (await Catalogue(self._store).manifest(last.version)).missing.unheard
+        return losses(await self._whole(saved) or saved, job, idle) if saved else []
 
     async def _whole(self, saved: Job) -> Job | None:
         if not (saved.standing and saved.standing.whole):

@@ -6,8 +6,9 @@ from hopfleet.core.prefix_table import prefix_keys
 MOST_SHRINKAGE = 0.1
 
 
-def losses(old: Job, new: Job) -> list[str]:
-    """What `new` lacks of `old`, if that is much, to follow "would" or "will"."""
+def losses(old: Job, new: Job, idle: set[str]) -> list[str]:
+    """What `new` lacks of `old`, if that is much, to follow "would" or "will". The `idle` vantages
+    had no part in the last map."""
     found = []
     before, after = (prefix_keys(job.targets.network, job.targets.length) for job in (old, new))
     lost = int((after.searchsorted(before, "right") == after.searchsorted(before)).sum())
@@ -16,7 +17,7 @@ def losses(old: Job, new: Job) -> list[str]:
         found.append(f"drop {lost:,} of {len(before):,} targets")
     elif _has_shrunk(*routes):
         found.append(f"shrink the routing table from {routes[0]:,} to {routes[1]:,} prefixes")
-    names = {each.name for each in old.vantages}
+    names = {each.name for each in old.vantages} - idle
     if _is_most(len(gone := names - {each.name for each in new.vantages}), len(names)):
         found.append(f"drop {len(gone):,} of {len(names):,} vantages")
     return found
