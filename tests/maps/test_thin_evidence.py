@@ -50,6 +50,13 @@ def test_a_slower_link_counts_for_pairs_that_did_not_time_it(
         assert [answer.rtt_ms_before, answer.rtt_ms_after] == pytest.approx([9, 89], abs=1)
 
 
+def test_a_step_that_no_flow_has_timed_is_in_doubt_if_what_follows_is_slower(tmp_path):
+    rounds = customer(QUICK), customer(QUICK | {4: 87, 9: 89})
+    hops = rounds[1].rows["hops"]
+    hops[:] = [(*row[:6], int(row[7] > 3), *row[7:]) for row in hops]  # another flow from hop 4 on
+    assert changes(built(tmp_path, *rounds), (2, 0), (0, 1)) == [["unconfirmed"], []]
+
+
 def test_a_router_that_answers_later_makes_no_path_slower(tmp_path):
     maps = built(tmp_path, customer(QUICK), customer(QUICK | {3: 85}))
     assert "latency" not in changes(maps, (2, 0))[0]

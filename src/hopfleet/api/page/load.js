@@ -112,7 +112,7 @@ export function drawHottest({ round, version, map_loads: loads }, history) {
       "span",
       { title: `${load.interfaces} interfaces, known for ${duration(load.known_s)}` },
       label(load),
-      load.backed_off && html("span", { class: "chip warn" }, "backed off"),
+      load.backed_off && [" ", html("span", { class: "chip warn" }, "backed off")],
       marks({ dropping: drops(load) }),
     ),
     bar(load.replies_per_s / load.rate),

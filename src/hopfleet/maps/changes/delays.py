@@ -11,6 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from hopfleet.maps import index as ix
+from hopfleet.maps.arcs import rows_under
 from hopfleet.maps.arrays import NONE, Array, find, first_rows, hashed, last_rows, run_starts
 from hopfleet.maps.building.delays import find_views
 from hopfleet.maps.changes.alignment import Alignment, Side
@@ -36,19 +37,21 @@ class Delays:
     def __init__(self, both: Alignment) -> None:
         self._old, self._new = old, new = both.old, both.new
         self._earlier = find(np.asarray(old.shared), new.shared)  # by address
-        links, sums = new.index.links, _link_changes(both, self._times)
+        links, (sums, is_timed) = new.index.links, _link_changes(both, self._times)
         # A way does not tell which of the routers that lead on alike it passed.
         keys = link_key(new.node[links.near], links.far[:], links.gap[:])
         order = np.argsort(-abs(sums.change), kind="stable")
         rows = order[first_rows(keys[order])]
         self._keys, self._links = keys[rows], np.pad(np.array(sums)[:, rows], ((0, 0), (0, 1)))
+        self._is_timed = np.append(is_timed[rows], False)
 
     def compare(self, ways: Ways) -> Timing:
         """Of pairs that have kept these ways of the new map."""
         own = self._times(ways.address, ways.vantages[ways.pair])
         shift = np.nan_to_num(own[1] - own[0])
         is_first = ways.near == NONE
-        steps = self._links[:, find(self._keys, link_key(ways.near, ways.address, ways.gap))]
+        links = find(self._keys, link_key(ways.near, ways.address, ways.gap))
+        steps = self._links[:, links]
         steps[1, is_first] = shift[is_first]
         tails = self._tails(ways.prefixes)
         count = len(ways.prefixes)
@@ -70,7 +73,9 @@ class Delays:
             last = last_rows(ways.pair[timed])
             is_further &= ways.pairs_with(timed[last][matters(*own[:, timed[last]])])
             timed = np.delete(timed, last)
-        is_touched = ways.pairs_with(abs(steps[1]) >= TELLING_MS)
+        untimed = np.flatnonzero(~self._is_timed[links] & ~is_first & np.isnan(own.sum(axis=0)))
+        is_touched = ways.pairs_with(untimed[self._have_shifted(ways.address[untimed])])
+        is_touched |= ways.pairs_with(abs(steps[1]) >= TELLING_MS)
         return Timing(rtt_ms, is_shown, (differs | is_further | is_touched) & ~is_shown)
 
     def _times(self, addresses: Array, vantages: Array) -> Array:
@@ -81,6 +86,16 @@ class Delays:
             rows = find(side.index.times.key, ix.pair_key(*ids))
             found[row, rows != NONE] = side.index.times.ms[rows[rows != NONE]]
         return found
+
+    def _have_shifted(self, addresses: Array) -> Array:
+        """Whether other vantages' round trips to each agree on a change, wherever that lies."""
+        each, place = np.unique(addresses, return_inverse=True)
+        owners, rows = rows_under(self._new.index.times.key, each)
+        before, after = self._times(each[owners], ix.low(self._new.index.times.key[rows]))
+        owners, changes = (column[~np.isnan(before)] for column in (owners, after - before))
+        change = _typical(owners, changes, len(each))
+        witnesses = np.bincount(owners, abs(changes - change[owners]) < LEAST_MS, len(each))
+        return np.asarray(((abs(change) >= TELLING_MS) & (witnesses >= WITNESSES))[place])
 
     def _tails(self, prefixes: Array) -> _Sums:
         """From each last hop to its target and back."""
@@ -99,9 +114,9 @@ class Delays:
         return _Sums(np.nan_to_num(was), change, change * is_confirmed)
 
 
-def _link_changes(both: Alignment, times: Callable[[Array, Array], Array]) -> _Sums:
-    """By row of the new map's links. Replies come back by ways that differ with the vantage, so
-    only one vantage's two views are compared."""
+def _link_changes(both: Alignment, times: Callable[[Array, Array], Array]) -> tuple[_Sums, Array]:
+    """By row of the new map's links, with whether it could be compared. Replies come back by ways
+    that differ with the vantage, so only one vantage's two views are."""
     old, new = both.old, both.new
     was, now = _views(old), _views(new)
     wires, wire = np.unique(hashed(new.links, new.index.links.gap[:]), return_inverse=True)
@@ -133,7 +148,8 @@ def _link_changes(both: Alignment, times: Callable[[Array, Array], Array]) -> _S
     is_beyond = (views[wire] == 0) & (abs(rise) > SPREADS * (bounds[1, wire] + error))
     change = np.where(is_beyond, rise, change[wire])
     change[abs(change) < LEAST_MS] = 0  # or some one of a pair's many ways would add up its jitter
-    return _Sums(np.nan_to_num(after - change), change, change * is_shown[wire])
+    sums = _Sums(np.nan_to_num(after - change), change, change * is_shown[wire])
+    return sums, ((views > 0) & (is_shown | ~is_erratic))[wire]
 
 
 def _typical(owners: Array, changes: Array, count: int) -> Array:
