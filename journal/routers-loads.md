@@ -20,8 +20,10 @@ Four `small` networks with 300 prefixes and 6 vantages, in virtual time, against
 | and only within 30 s of it | 0 | 1,130 | 1,740 | 2,822 |
 
 The first rule's false misses were refusals that came after 3 s, when the probe had waited half a second. The second's were rechecks in an outage: one router that dropped nothing was charged 407 of 2,498.
-With the last, three routers were called dropping, and all three did drop. The five that dropped most on `internet` had 45 to 108% of their drops charged. In all, `asked` was within 1.7% of the routers' requests.
+With the last, three routers were called dropping, and all three did drop. The five that dropped most on `internet` had 45 to 108% of their drops charged. Summed up, `asked` was within 1.7% of the routers' requests.
 For routers with one row, the peak was exact for about nine in ten, and at most 3 off.
+
+On a new `internet` seed, 927, `asked` was within 0.2% in all. Three routers were called dropping, and they were the three that dropped most: 558 of 572, 79 of 133 and 53 of 120 drops were in their rows.
 
 Not built: charging a silence to the router that the probe was booked at. That would count probes past a path's end and to silent branches as drops.
 
@@ -29,9 +31,9 @@ A vantage that misses four times the median share, at many routers, has its sile
 
 ## What it cannot show
 
-A refusal that came after the agent's wait is in no row, so a last hop with many dark addresses was asked up to 2.3 times what it shows.
+A refusal that came after the agent's wait is in no row, so a last hop with many dark addresses was asked up to 2.4 times what it shows.
 An unlisted router's unconfirmed aliases have separate rows, and each a lower peak than the router.
 
 ## Cost
 
-No probes. The builder keeps 8 bytes for each error until the routers are known, and sorts them by ranges of routers.
+No probes. The builder keeps 8 bytes for each error until the routers are known, and sorts them by ranges of routers. That took 0.23 µs of CPU for each result, of 165,000. No full-size round was built.

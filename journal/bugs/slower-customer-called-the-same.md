@@ -31,8 +31,18 @@ A link's median hid one slow wire of a bundle, so a quartile that is far off sta
 | 44,699 others, before | 15 | 164 | 44,520 |
 | the same, after | 15 | 1,543 | 43,141 |
 
-Of the 312, 236 lie behind a router that answers from the target's address, and so has no link. The rest were not traced to a cause; in each, the pair's known ways lack one end of the link.
-The emulator caps a path's delay, so links behind the slow one seem quicker from far vantages. That leaves many of their pairs in doubt.
+The emulator caps a path's delay. So some of those pairs were no slower, and links behind the slow one seem quicker from far vantages, which leaves many of their pairs in doubt.
+Of the 312, those that were looked at were past that cap, or had the link on a branch that neither map knew for them. 236 were behind one router that answers from the target's address.
+
+Then new seeds, 931 to 933 (`plain`, `field`, and a cold round), with `--set longest_delay_s=0.3`:
+
+| pairs | `latency` | `unconfirmed` | same |
+|---|--:|--:|--:|
+| 3,600 slower | 3,147 | 417 | 36 |
+| 25,200 others | 0 | 267 | 24,933 |
+
+Added after that: a step that no flow timed in both rounds is in doubt if two vantages' times to its far end agree on a change. It found no further pair on the tuning seeds, and doubted 26 more on one network. It is kept for the case in its test.
+Tried and dropped: any two routers whose own times agree on a change, in place of the two furthest. It caught 11 more pairs, and doubted 239 more of the others.
 
 ## Test
 `tests/maps/test_thin_evidence.py`.

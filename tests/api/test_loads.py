@@ -55,3 +55,4 @@ def test_the_page_shows_them_in_a_round_and_after_it(page, url, fleet):
     )
     fleet.is_idle = True
     expect(page.locator("#hottest tr").nth(1)).to_contain_text("core drops replies60 / 1003.2%")
+    expect(page.locator("#hottest tr:has(.swatch.s0)")).to_contain_text("42 / 100100%")

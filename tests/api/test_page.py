@@ -150,7 +150,7 @@ def test_a_long_name_can_be_read_whole(page, serve, tmp_path):
     sketch.route(0, 0, [1, 2, 3])
     sketch.build(tmp_path)
     page.goto(serve(SavedMaps([tmp_path])))
-    expect(page.get_by_text(name, exact=True)).to_have_count(3)
+    expect(page.get_by_text(name, exact=True)).to_have_count(4)
     expect(page.locator("#router .neighbours")).to_contain_text(name.upper())
     too_wide = "all => all.filter(e => e.scrollWidth > e.clientWidth + 1).map(e => e.outerHTML)"
     assert page.locator("html, section, .who, .who div, .even").evaluate_all(too_wide) == []

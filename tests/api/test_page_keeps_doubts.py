@@ -6,6 +6,9 @@ from playwright.sync_api import expect
 
 from hopfleet.api.backend import SavedMaps
 from hopfleet.core.events import Kind
+from hopfleet.core.findings import Ending
+from hopfleet.maps import words
+from hopfleet.topology.ends import Basis
 from tests.maps.test_changed_pairs import built, traced
 from tests.maps.test_delays import timed
 from tests.maps.test_thin_evidence import shifted
@@ -73,3 +76,22 @@ def test_a_changes_row_has_two_addresses(page, serve, tmp_path):
     page.goto(serve(SavedMaps(maps)))
     page.get_by_role("tab", name="paths rerouted").click()
     expect(page.locator("#changes td").nth(1)).to_have_text(ip(20) + ip(70))
+
+
+def test_a_doubted_end_says_why(page, serve, tmp_path):
+    (sketch := Sketch(2, vantages=1)).route(0, 0, [1, 2, 3], time=1.7e9)
+    sketch.add("outdated", 0, 5)
+    sketch.add("ends", 1, Ending.INCONCLUSIVE, 0, 0, 0, None, Basis.AMBIGUOUS, 5, 6)
+    page.goto(serve(SavedMaps([sketch.build(tmp_path).directory])))
+    expect(page.locator("#path")).to_contain_text(f"unfinished: {words.ENDINGS['unstable']}")
+    expect(page.locator("#contents td")).to_have_text(
+        [
+            prefix(0),
+            "unstable",
+            f"perhaps {ip(3)}",
+            prefix(1),
+            "ambiguous",
+            f"perhaps {ip(5)} or {ip(6)}",
+        ]
+    )
+    expect(page.locator("#contents")).to_contain_text(words.ENDINGS["ambiguous"])

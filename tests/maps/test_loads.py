@@ -80,7 +80,7 @@ def test_the_command_marks_a_router_in_trouble(tmp_path, times, marks):
 
 
 def test_an_older_map_says_that_it_has_none(tmp_path):
-    with pytest.raises(InputError, match="has no loads"):
+    with pytest.raises(InputError, match="too old to have loads"):
         loads(Map(unpack(tmp_path, "third") / "map"))
 
 

@@ -102,6 +102,8 @@ class LoadSeries(msgspec.Struct):
     name: str | None
     rate: float
     replies_per_s: list[float | None]  # null while it was not among the hottest
+    asked: int = 0  # in the round, until it was last among them
+    answered: int = 0
 
 
 class History(msgspec.Struct):

@@ -42,6 +42,8 @@ class Recorder:
                 newest[identity].name,
                 newest[identity].rate,
                 [round(at[identity].replies_per_s, 1) if identity in at else None for at in loads],
+                newest[identity].asked,
+                newest[identity].replies,
             )
             for identity, _ in used.most_common(MAX_SERIES)
         ]

@@ -7,7 +7,6 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from hopfleet.core.errors import InputError
 from hopfleet.core.job import Job
 from hopfleet.core.loads import Load, is_dropping
 from hopfleet.maps import index as ix
@@ -55,8 +54,6 @@ def write_loads(
 
 def loads(map_: Map, limit: int = 100, offset: int = 0, match: str = "") -> Loads:
     """Those that drop or were overrun come first, and then the busiest."""
-    if not (map_.directory / FILE).exists():
-        raise InputError(f"map {map_.manifest.version} is an earlier release's, and has no loads")
     (table,) = map(pq.read_table, map_.parts(FILE))
     asked, answered = (to_numpy(table[name]) for name in ("asked", "answered"))
     rows = np.flatnonzero(matching_names(table["router"].to_pylist(), match))

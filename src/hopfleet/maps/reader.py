@@ -93,6 +93,8 @@ class Map:
             with self._opening():
                 names = self.files.parts(table)
                 files = [held.enter_context((self.directory / name).open("rb")) for name in names]
+            if not names:
+                raise InputError(f"map {self.manifest.version} is too old to have {table}")
             for name, file in zip(names, files, strict=True):
                 self.files.check(name, BytesIO(content := file.read()))
                 yield pa.BufferReader(content)

@@ -18,7 +18,7 @@ export function drawContents({ manifest }, [watched, unfinished, unseen]) {
   const untraced = asked("unfinished", "count", "targets", (target) => [
     pathLink(target.prefix),
     target.reason,
-    target.last_hop ? routerLink(target.last_hop) : target.candidates.join(" or "),
+    target.last_hop ? routerLink(target.last_hop) : target.candidates.length > 0 && `perhaps ${target.candidates.join(" or ")}`,
   ]);
   const byReason = (page, reason = page.match.toLowerCase()) =>
     Object.hasOwn(unfinished.reasons, reason) ? { ...page, match: "", reason } : page;

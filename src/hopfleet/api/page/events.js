@@ -14,7 +14,7 @@ const MAX_WARNINGS = 5;
 /** All that the fleet keeps, oldest first. It is replaced whenever it changes. */
 export let events = [];
 
-/** Says whether a monitor is at work. */
+/** Says whether a monitor is at work, and from which vantages it cannot watch. */
 export async function followEvents(signal) {
   for (;;) {
     // The last is asked for again: another fleet, or one put back to a backup, has the same ids.
@@ -23,8 +23,16 @@ export async function followEvents(signal) {
     const news = page.events.slice(last ? 1 : 0);
     if (last && JSON.stringify(page.events[0]) !== JSON.stringify(last)) events = [];
     else if (news.length) events = [...events.filter(({ id }) => id >= page.oldest), ...news];
-    else return page.monitoring;
+    else return page;
   }
+}
+
+export function drawMonitoring({ monitoring, unwatched = {} }) {
+  const blind = Object.entries(unwatched).map(([vantage, why]) => `${vantage} (${why})`);
+  return [
+    html("span", { class: monitoring ? "chip good" : "chip" }, monitoring ? "monitoring" : "not monitoring"),
+    monitoring && blind.length > 0 && [" ", html("span", { class: "chip warn", title: blind.join(", ") }, `but not from ${plural(blind.length, "vantage")}`)],
+  ];
 }
 
 const mood = ({ kind, state }) => (["link_down", "router_down", "unreachable"].includes(kind) ? "bad" : state ? "warn" : "good");
@@ -36,9 +44,9 @@ const wire = ({ near, far }) => [routerLink(near), " → ", routerLink(far)];
 /** An older event names only one link. */
 const linksOf = ({ links = [], near, far }) => (links.length ? links : [{ near, far }]);
 
-function where({ router, links, near, far, asn, prefix, vantage, rtt_before_ms: before, rtt_after_ms: after, flapping, may_be_idle: idle }) {
+function where({ router, near, far, asn, prefix, vantage, rtt_before_ms: before, rtt_after_ms: after, flapping, may_be_idle: idle }) {
   const parts = [
-    router && [routerLink(router), ` with ${plural(links.length, "link")}`],
+    router && [routerLink(router), html("small", {}, " and its links")],
     prefix ? pathLink(prefix, vantage ? { vantage } : {}) : asn && asLink(asn),
     vantage && `from ${vantage}`,
     near && !router && [(prefix || asn) && "at ", routerLink(near)],

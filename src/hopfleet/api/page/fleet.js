@@ -64,16 +64,17 @@ const idle = ({ next_round: next, paused, time }) => [
 function agents(all) {
   if (!all.length) return null;
   const down = all.filter(({ alive }) => !alive);
-  const mood = ({ alive, deaf }) => (alive ? (deaf ? "warn" : "good") : "bad");
+  const mood = ({ alive, deaf, trouble }) => (alive ? (deaf || trouble ? "warn" : "good") : "bad");
   return [
     html("h3", {}, "Agents", html("small", {}, `${all.length - down.length} of ${all.length} up`)),
     html(
       "div",
       { class: all.length > 100 ? "agents many" : "agents" },
-      all.map((agent) => html("i", { class: mood(agent), title: agent.name })),
+      all.map((agent) => html("i", { class: mood(agent), title: [agent.name, agent.trouble].filter(Boolean).join(": ") })),
     ),
     named("Down", down),
     named("Hearing no replies", all.filter(({ deaf }) => deaf)),
+    named("In other trouble", all.filter(({ alive, deaf, trouble }) => alive && !deaf && trouble)),
   ];
 }
 

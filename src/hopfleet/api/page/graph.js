@@ -93,7 +93,7 @@ const styles = (colour) =>
     },
     edge: { width: "data(size)", "line-color": colour("faint"), opacity: 0.35, "curve-style": "unbundled-bezier" },
     "edge.slow": { "line-color": colour("warn"), opacity: 0.8 },
-    "edge.untimed": { "line-style": "dotted", opacity: 0.55 },
+    "edge.untimed": { "line-style": "dotted", opacity: 0.9, width: (edge) => Math.max(2, edge.data("size")) },
     "edge.up": { "line-color": colour("good"), "line-style": "dashed", opacity: 1, width: 4 },
     "edge.down": { "line-color": colour("bad"), "line-style": "dashed", opacity: 1, width: 4 },
     "node.up": { "border-color": colour("good"), "border-width": 4 },

@@ -89,21 +89,16 @@ export function drawHottest({ round, version, map_loads: loads }, history) {
     html("i", { class: `swatch s${charted.indexOf(identity)}` }),
     routerLink(identity, name ?? identity),
   ];
-  if (!round && loads.length) {
-    const series = (router) => history.routers.find(({ identity, name }) => (name ?? identity) === router);
-    const rows = loads.slice(0, MAX_ROWS).map((load) => [
-      [label(series(load.router) ?? { identity: load.router }), marks(load)],
-      peak(load),
-      answered(load.answered, load.asked),
-    ]);
-    return table([`In map ${version}`, ">peak / budget", ">answered"], rows);
-  }
   if (!round) {
-    const rows = history.routers.map((router) => [
+    // The chart's routers, as its legend. Those of the map that are in trouble come first.
+    const mapped = (load) => [[routerLink(load.router), marks(load)], peak(load), answered(load.answered, load.asked)];
+    const drawn = history.routers.map((router) => [
       label(router),
       `${count(Math.max(...router.replies_per_s))} / ${router.rate}`,
+      answered(router.answered, router.asked),
     ]);
-    return rows.length > 0 && table([`In round ${history.round}`, ">peak / budget"], rows);
+    const rows = [...loads.filter((load) => load.dropping || load.overrun || !drawn.length).slice(0, MAX_ROWS).map(mapped), ...drawn];
+    return rows.length > 0 && table([`In round ${history.round ?? version}`, ">peak / budget", ">answered"], rows);
   }
   const drops = ({ replies, missed }) => missed >= DROPPING.least && missed > DROPPING.share * (replies + missed);
   const first = [...round.hottest].sort((a, b) => drops(b) - drops(a));

@@ -3,7 +3,7 @@ import { drawAs } from "./as.js";
 import { drawChanges } from "./changes.js";
 import { drawContents } from "./contents.js";
 import { byId, html, put, redraw, stat } from "./dom.js";
-import { drawEvent, drawEvents, drawTimeline, drawWarning, events, followEvents, touchingRouter } from "./events.js";
+import { drawEvent, drawEvents, drawMonitoring, drawTimeline, drawWarning, events, followEvents, touchingRouter } from "./events.js";
 import { drawRound } from "./fleet.js";
 import { count, duration, moment, percent } from "./format.js";
 import { PAGE } from "./lists.js";
@@ -216,8 +216,7 @@ async function followFleet(signal) {
 }
 
 async function showEvents(signal) {
-  const isOn = await followEvents(signal);
-  put(byId("monitoring"), html("span", { class: isOn ? "chip good" : "chip" }, isOn ? "monitoring" : "not monitoring"));
+  put(byId("monitoring"), drawMonitoring(await followEvents(signal)));
   byId("events").hidden = !(events.length || hasFleet);
   const scrolled = byId("timeline").firstChild?.scrollTop;
   redraw(byId("timeline"), drawTimeline(hasFleet ? Date.now() / 1000 : 0));
