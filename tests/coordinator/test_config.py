@@ -38,3 +38,14 @@ def test_a_mistake_names_the_file_and_the_cause(tmp_path, old, new, cause):
     path.write_text(EXAMPLE.read_text().replace(old, new))
     with pytest.raises(InputError, match=f"fleet.toml: .*{cause}"):
         read_config(path)
+
+
+def test_the_operators_as_reaches_the_job_and_its_own_routes(tmp_path):
+    route = "TABLE_DUMP2|1|B|::1|0|2001:db8::/32||IGP|::1|0|0||NAG||\n"
+    (tmp_path / "targets.csv").write_text(route)
+    (tmp_path / "vantages.csv").write_text("name,address\nv,2001:db8::1\n")
+    for name in "routers.csv", "blocklist.txt":
+        (tmp_path / name).write_text("router,address\n" * (name == "routers.csv"))
+    (path := tmp_path / "fleet.toml").write_text(EXAMPLE.read_text().replace("# own_", "own_"))
+    job = read_config(path).job.load()
+    assert (job.settings.own_asn, job.targets.asn.tolist()) == (64500, [64500])
