@@ -149,6 +149,18 @@ def test_repairs_in_one_block_run_side_by_side(tmp_path, alarm):
     assert result.score.paths.accuracy.share == 1
 
 
+def test_a_repair_that_takeovers_keep_cutting_short_is_given_up(tmp_path, monkeypatch, alarm):
+    async def endless(repairs, *_, **__):
+        await repairs._prober.sleep(100)
+
+    alarm({0: 0})
+    monkeypatch.setattr(Repairs, "_run", endless)
+    crashes = tuple(Incident(at_s, Mishap.CRASH, "shard") for at_s in range(90, 1800, 90))
+    drawing = Drawing(2).sites("core edge", 1, 1, [Fate.DARK])
+    result = play(drawing, tmp_path, conditions=Conditions(incidents=crashes))
+    assert result.run.manifest.missing.targets == {"unstable": 1} and result.run.failovers <= 5
+
+
 def test_the_simulator_notices_a_loop_that_spends_nothing(tmp_path, monkeypatch):
     async def idle(survey):
         for _ in count():

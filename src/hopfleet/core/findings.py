@@ -146,6 +146,8 @@ SCHEMAS: dict[str, pa.Schema] = {
     "rerouted": _schema(prefix=_U32, vantage=_U16, id=pa.int64()),
     # Interfaces that a route has left in mid-round, and new ones that took their place.
     "displaced": _schema(address=ADDRESS),
+    # A repair of it has begun.
+    "repairs": _schema(prefix=_U32),
     # It has been traced again since the result with this `id`.
     "retraced": _schema(prefix=_U32, id=pa.int64()),
     # The silences, refusals and loops from before this time have been asked about again.

@@ -1,7 +1,7 @@
 """What a shard has concluded so far, read back from its batches, and what rests on what."""
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Sequence
 from typing import Any, NamedTuple
 
@@ -40,7 +40,8 @@ class Ledger:
     def __init__(self, tasks: Tasks, saved: Findings, prefixes: int) -> None:
         self.last_id = 0  # of any result
         self.outdated: dict[int, int] = {}  # and not traced again since, up to each one's id
-        self.times_retraced: Counter[int] = Counter()
+        # By prefix. One counts half when it begins, so a takeover costs little, but not nothing.
+        self.repairs = defaultdict[int, float](float)
         self.times_rerouted: Counter[int] = Counter()
         self._rerouted: dict[int, int] = {}
         # The keys of this shard's own searches, after the last result until they were done.
@@ -71,8 +72,10 @@ class Ledger:
         for prefix, _, id in rows_of(batch.get("rerouted")):
             self.times_rerouted[prefix] += id > self._rerouted.get(prefix, -1)
             self._rerouted[prefix] = id
+        for (prefix,) in rows_of(batch.get("repairs")):
+            self.repairs[prefix] += 0.5
         for prefix, id in rows_of(batch.get("retraced")):
-            self.times_retraced[prefix] += id > self._retraced.get(prefix, -1)
+            self.repairs[prefix] += 0.5 * (id > self._retraced.get(prefix, -1))
             self._retraced[prefix] = id
             if self.outdated.get(prefix, id) <= id:
                 self.outdated.pop(prefix, None)

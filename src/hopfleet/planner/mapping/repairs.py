@@ -86,7 +86,7 @@ class Repairs:
         """For a further repair. Saved rows count those, so a successor has no more. The last
         is kept for a move, since outages that come so often will go on."""
         most = constants.REPAIRS - (prefix not in self._moved)
-        return self._ledger.times_retraced[prefix] < most and self._prober.has_credit(prefix)
+        return self._ledger.repairs[prefix] < most and self._prober.has_credit(prefix)
 
     def trace_again(self, prefixes: Iterable[int], until: int | None = None) -> None:
         """Their results up to this id are outdated, or all so far, as after a move. One without
@@ -186,6 +186,7 @@ class Repairs:
                 note("forgone", name, vantage, False)
         for prefix in prefixes:
             note("outdated", prefix, since)
+            note("repairs", prefix)
         self.answers.withdraw(np.array(prefixes, int), range(len(self._job.vantages)))
         ledger.is_written[prefixes] = False
         self._take_back(classes)
