@@ -7,10 +7,11 @@ Each such refusal did not come again 40 s later, and so passed for a change of r
 
 ## Fix
 `shard/flukes.py` sends the probe again before any planner sees a suspect refusal: one from the first two hops, from a router that its flow has passed, or from one whose refusals
-mostly do not repeat. A steady refuser is believed after two repeats. The refused probe is saved with the purpose `fluke`.
+mostly do not repeat. A steady refuser is believed after one repeat, for that vantage and origin. The refused probe is saved with the purpose `fluke`.
 
 ## What failed
 Saving it without a prefix was not enough: beside the true answer it looked like a per-packet balancer, and two links became doubtful.
+Believing a router for all origins after two refused repeats let eight flukes through in one round of three tests, which then took 315 s.
 Doubting every router that leads on would hide the refusals of a last hop with a tight limit, whose repeats are dropped.
 
 ## Test

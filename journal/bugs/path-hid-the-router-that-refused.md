@@ -10,6 +10,9 @@ path joined the tree and went past the refuser, or was cut off as an outage's. T
 Once a refusal has outlasted an outage, that vantage tries eight prefixes of the origin, and all if those differ (`planner/census/cutoffs.py`). The builder gives each such pair a path
 of its own, which ends at the refuser. Its ending is the refusal, its AS path lacks the origin, and it has no basis. Nothing is missing, so the map is not partial. `status` names the vantage.
 
+The budget had the same fault: a refusal put that router into every vantage's probes toward the prefix. With a provider that allows one error a second, the round took 812 and 842 s
+in virtual time, and over 1,500 s with the further probes. A refusal in the first two hops now counts for its own vantage only: 484 and 506 s, against 344 s with all routes.
+
 ## What failed
 Letting walks end at a near refuser mended the plain case alone. Tails had no graft, three origins made it an outage, targets became `disputed`, and a refuser that
 other vantages pass cannot be a tree's end at all.

@@ -16,7 +16,7 @@ A target that was refused late and is still dark when its block is done is trace
 A wait of 20 s for all was not tried: 72% of targets are dark, and each has three waits in a row. Nor does the late result itself become a row: its probe is saved as unanswered, and has its receipt.
 
 ## Test
-`tests/planner/test_refusals.py`, the first three.
+`tests/planner/test_refusals.py`, the first four.
 
 ## Cost
 Virtual time, 3 vantages, 18 prefixes behind last hops of 1 a second:
@@ -26,5 +26,8 @@ Virtual time, 3 vantages, 18 prefixes behind last hops of 1 a second:
 | 0 s | | | 138 s |
 | 3 s | 19 min | 1,149 s | 251 s |
 | 18 s | not ended at 600 s | 342 s | 298 s |
+
+With 30 prefixes refused after 3 s, and a limit of one Unreachable a second, a round took 984 s before and 432 s with these waits. Nearly half of its refusals went to long looks:
+nine probes of one flow, queued one behind the other. Those now get the refusal that the first has drawn, without being sent: 308 s.
 
 In the first 18 s nothing is known, and such a router still drops some 60 replies.

@@ -96,6 +96,13 @@ def test_late_refusers_with_tight_limits_end_in_minutes(tmp_path, seconds):
     assert result.run.round_s < 480
 
 
+def test_late_refusers_with_a_limit_on_unreachables_end_in_minutes(tmp_path):
+    drawing = Drawing().sites(CHAIN, 3, 10, [Fate.LATE_UNREACHABLE])
+    result = play(drawing.set("edge#", unreachable_rate=1), tmp_path)
+    assert endings(result) == {"unreachable": 30}
+    assert result.run.round_s < 400
+
+
 @pytest.mark.parametrize("seed", range(2))
 @pytest.mark.parametrize(
     ("protocol", "is_dropped"),

@@ -14,14 +14,17 @@ from collections.abc import Collection
 from itertools import islice
 from typing import TypeAlias
 
+from msgspec import structs
+
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import ALIAS, LATE_S
 from hopfleet.core.findings import NO_PREFIX, RECHECK
-from hopfleet.core.probes import MAX_HOP_LIMIT, Result
+from hopfleet.core.probes import MAX_HOP_LIMIT, Outcome, Result
 from hopfleet.planner import constants
 from hopfleet.planner.probing import Flow
 from hopfleet.shard.outlook import SURE, Outlook
 from hopfleet.shard.requests import Request, expired_from, toward
+from hopfleet.topology.trace import distance, is_from_host
 
 DISCOVERY_S = 3.0  # RFC 4861
 # Of the burst: at first, and once a bunch has been seen.
@@ -67,6 +70,7 @@ class Discovery:
         if flow.prefix in self._needed and request.step in _REPEATS:  # or it would seem lost
             request.wait_s = max(request.wait_s, constants.DISCOVERY_S)
         if is_full := len(sent) >= most:
+            request.held_at = getattr(request, "held_at", self._now)
             waiting = self._waiting.setdefault(lane, deque())
             if lane.endswith(_UNLISTED):  # or all traces would time out together
                 insort(waiting, request, key=_began)
@@ -83,6 +87,24 @@ class Discovery:
         if request in (sent := self._sent.get(lane := getattr(request, "lane", b""), [])):
             sent.remove(request)
             self._answered[lane] = None
+
+    def answer(self, request: Request) -> Result | None:
+        """For one that `tick` has returned. The census asks many hops at once, and all that is left
+        of those would only draw the refusal that the first has drawn meanwhile."""
+        for result in request.flow.results.values() if request.step == "census" else ():
+            is_past = 0 < result.quoted_hop_limit <= result.hop_limit
+            is_past &= distance(result) < request.hop_limit != result.hop_limit
+            is_new = result.time + result.rtt_ms / 1000 > request.held_at
+            if (
+                is_past
+                and is_new
+                and result.outcome is Outcome.UNREACHABLE
+                and not is_from_host(result)
+            ):
+                self.release(request)
+                left = request.hop_limit - distance(result) + 1
+                return structs.replace(result, hop_limit=request.hop_limit, quoted_hop_limit=left)
+        return None
 
     def is_crowded(self, flow: Flow) -> bool:
         """Whether probes toward its target take turns."""

@@ -155,7 +155,12 @@ class Dispatcher:
         while self._sleepers and self._sleepers[0][0] <= now:
             self.tasks.resolve(heapq.heappop(self._sleepers)[2], None)
         self._witness.tick(now)
-        self._unclaimed += self._discovery.tick(now) + self._flukes.due(now)
+        self._unclaimed += self._flukes.due(now)
+        for request in self._discovery.tick(now):
+            if refusal := self._discovery.answer(request):
+                self._hand_over(request, refusal)
+            else:
+                self._unclaimed.append(request)
         while self._discovery.scouts:
             flow = self._discovery.scouts.pop()
             self.probe(flow, MAX_HOP_LIMIT, (), ("live", MAX_HOP_LIMIT), DISCOVERY_S)

@@ -5,7 +5,6 @@ reaches its planner only if its probe draws it again. It is suspect if it comes 
 own routers, from one that its flow has passed, or from one that has had such flukes.
 """
 
-import math
 from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -20,8 +19,8 @@ from hopfleet.shard.outlook import Outlook
 from hopfleet.shard.requests import Request, expired_from
 from hopfleet.topology.trace import distance, is_from_host
 
-REPEATS = 2  # that draw its refusal again, after which a steady router is believed
-BELIEVED_S = 10.0  # since it may begin to have flukes
+STEADY_FROM = 3  # repeats that a router has refused too, after which one is enough
+BELIEVED_S = 60.0  # for one vantage and origin, whose route may come back
 IN_A_ROW = 8  # refusals that make a fitful router's stand; at 25%, one fluke in 16,000 does
 NAMED_FROM = 5  # seconds with a fluke. The end of an outage makes one or two
 
@@ -33,13 +32,13 @@ class _Refuser:
     refused: int = 0  # repeats
     passed: int = 0
     is_tight: bool = False  # a repeat has drawn nothing, perhaps for want of a token
-    believed_until: float = -math.inf
     seconds: set[int] = field(default_factory=set)  # the first that had a fluke
-    unrouted: set[tuple[int, bytes]] = field(default_factory=set)  # vantages and origins
+    believed: dict[tuple[int, bytes], float] = field(default_factory=dict)  # by vantage and origin
 
     @property
     def is_fitful(self) -> bool:
-        return self.passed > self.refused
+        """Repeats that draw nothing are in neither count, and those are half of all."""
+        return 4 * self.passed > self.refused
 
 
 class Flukes:
@@ -82,14 +81,11 @@ class Flukes:
 
     def _believes(self, refuser: _Refuser, request: Request, repeats: int, now: float) -> bool:
         refuser.refused += repeats > 0
-        if refuser.is_fitful:
-            way = request.flow.vantage, self._outlook.origin(request.flow)
-            if repeats + 1 >= IN_A_ROW:
-                refuser.unrouted.add(way)
-            return way in refuser.unrouted
-        if repeats and not refuser.refused % REPEATS:
-            refuser.believed_until = now + BELIEVED_S
-        return now < refuser.believed_until
+        way = request.flow.vantage, self._outlook.origin(request.flow)
+        is_steady = refuser.refused >= STEADY_FROM and not refuser.is_fitful
+        if repeats + 1 >= (2 if is_steady else IN_A_ROW):
+            refuser.believed[way] = now + BELIEVED_S
+        return now < refuser.believed.get(way, now)
 
     def _take_other(self, vantage: int, refusal: Result, result: Result, now: float) -> None:
         """What the repeat of a refused probe has drawn."""

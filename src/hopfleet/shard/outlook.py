@@ -30,6 +30,7 @@ from hopfleet.core.job import Budget, Job
 from hopfleet.core.probes import ADDRESS_UNREACHABLE, Method, Outcome, Result
 from hopfleet.maps.arrays import Array
 from hopfleet.maps.reader import Map
+from hopfleet.planner.constants import OWN_HOPS
 from hopfleet.planner.probing import Flow, Footprint
 from hopfleet.shard.gauges import NEAR_HOPS, Gauges
 from hopfleet.shard.last_hops import TightLastHops
@@ -198,7 +199,7 @@ class Outlook:
             is_known = refuser in self._listed or self._gauges.learned_rate(refuser)
             if self._is_tight(refuser) or (is_known and surest < SURE):
                 precautions += ((refuser, -1.0),)
-        if refuser and (stop := self.refuser_of(request)):
+        if self._refusals and (stop := self.refuser_of(request)):
             precautions += ((stop, -1.0),)
         tight, hop, is_seeking = self._tight, request.hop_limit, bool(flags & SEEKING)
         if tight and (end := tight.may_answer(flow, hop, _before(flow, hop), is_seeking)):
@@ -312,8 +313,12 @@ class Outlook:
         """All probes that get as far will end there, whatever their planner expects beyond."""
         if result.responder and not is_from_host(result) and flow.prefix != NO_PREFIX:
             is_forwarded = result.code == ADDRESS_UNREACHABLE  # so not if it expires there
-            self._refusers[flow.prefix] = result.responder, distance(result) + is_forwarded
-            self._refusals[_pair(flow)] = self._refusers[flow.prefix]
+            self._refusals[_pair(flow)] = refusal = (
+                result.responder,
+                distance(result) + is_forwarded,
+            )
+            if distance(result) > OWN_HOPS:  # or other vantages would queue at this one's provider
+                self._refusers[flow.prefix] = refusal
             if result.responder in self._listed:
                 self._bursts[self.origin(flow)] = self.burst_toward(flow, result.responder)
 

@@ -18,6 +18,7 @@ class Request(Future[Result | None]):
         "flags",
         "flow",
         "footprint",
+        "held_at",
         "hop_limit",
         "is_twin",
         "lane",
@@ -39,6 +40,7 @@ class Request(Future[Result | None]):
     trusted_way: bytes  # empty, unless that claim rests on a guess that had yet to fail there
     slot: float
     lane: bytes  # see `shard.discovery`
+    held_at: float  # when it began to wait there
     missed_at: float | None  # that on the calendar's clock, once its silence has been told
     is_twin: bool  # its flow had been asked at that hop before
 

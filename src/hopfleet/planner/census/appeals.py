@@ -9,7 +9,7 @@ from collections import Counter, defaultdict
 from collections.abc import Container, Hashable, Mapping
 from contextlib import suppress
 
-from hopfleet.core.addresses import Address, is_identity
+from hopfleet.core.addresses import is_identity
 from hopfleet.core.findings import Ending, Findings
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.planner import constants
@@ -29,7 +29,7 @@ class Appeals:
         self._context, self._tasks = context, context.prober.tasks
         self._refusals = Refusals(context, saved)
         self._tries: Counter[int] = Counter()  # by vantage
-        self._refused_late: set[Address] = set()  # targets
+        self._refused_late = context.hearing.refused_late
         self._doubted_dark: set[int] = set()  # prefixes, each only once
         self._read(saved)
         context.prober.subscribe(self._read)

@@ -20,7 +20,7 @@ from hopfleet.planner.probing import Flow, Flows, Prober
 from hopfleet.topology.ends import End
 from hopfleet.topology.trace import distance, is_from_host
 
-PATIENCE_S = 5.0  # in which a vantage may yet hear an answer unasked
+PATIENCE_S = 8.0  # in which a vantage may yet hear an answer unasked, as a late refusal
 MOST_BEACONS, AT_ONE_ROUTER = 64, 4  # of each kind
 TRIES = 6  # that all draw nothing, while the beacons' own vantages are answered
 SCOUTS, MOST_SCOUTED = 2, 500  # other vantages for a dark end, and such ends in a shard
@@ -52,6 +52,7 @@ class Hearing:
         self._spent: defaultdict[int, set[_Beacon]] = defaultdict(set)  # that told it nothing
         # By vantage that has yet to hear some kind: its dark ends that no other has tried.
         self._dark: dict[int, dict[int, End]] = {}
+        self.refused_late: set[Address] = set()  # targets, which only seem to be dark
         self._scouted, self._is_due = 0, False
         self._task: Task[None] | None = None
 
@@ -167,6 +168,8 @@ class Hearing:
     async def _scout(self, prefix: int, end: End) -> None:
         others = [each for each in self._vantages.trusted() if each != end.vantage]
         for vantage in self._random.sample(others, min(len(others), SCOUTS)):
+            if self._flows.address(prefix) in self.refused_late:
+                return None
             reply = await self._ask(vantage, _Beacon(prefix, end))
             if reply and (kind := _kind(reply)) and self._is_from_the_end(reply, end):
                 is_known = kind is Ending.REACHED or reply.responder == end.last_hop
