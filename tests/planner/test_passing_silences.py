@@ -12,6 +12,7 @@ from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
 from hopfleet.maps.build import build
+from hopfleet.shard.notebook import gather
 from tests.shard.test_deep_outages import check_whole
 from tests.support.scripted import Round
 
@@ -70,6 +71,14 @@ def test_other_shards_trace_again_what_they_took_from_one(play):
 @pytest.mark.parametrize("traits", [{"silent": True}, {"answers_from": "fe80::1"}])
 def test_a_quiet_router_beside_an_odd_one(play, traits):
     check_whole(play(drawn().set("a#", **traits), "b#"))
+
+
+def test_a_gap_near_one_vantage_costs_only_that_one_new_walks(play):
+    drawing = Drawing(6, "gw# near# up# core").sites("core a# edge#", 30, 1, [Fate.ANSWERS])
+    check_whole(result := play(drawing, "near0"))
+    found = gather(result.run.batches)
+    assert len(found["retraced"]["prefix"].unique()) <= 20  # toward which probes met it
+    assert found["rerouted"]["vantage"].unique().to_pylist() == [0]
 
 
 def test_a_watched_pair_shows_it_too(play):

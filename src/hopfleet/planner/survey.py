@@ -154,8 +154,14 @@ class Survey:
         self._rechecks.reopen(prefixes)
         self._gaps.reopen(prefixes)
 
-    def _mend(self, prefixes: Iterable[int]) -> None:
-        self._outdate(filter(self._repairs.has_credit, prefixes))
+    def _mend(self, prefix: int, vantages: set[int] | None) -> None:
+        """A gap near one vantage lies in every tree, and must not cost a second round."""
+        is_few = vantages and 2 * len(vantages) <= len(self._job.vantages)
+        if vantages and is_few and self._ledger.base(prefix) == prefix:
+            if self._repairs.may_patch(prefix):
+                self._repairs.walk_again(prefix, vantages)
+        elif self._repairs.has_credit(prefix):
+            self._outdate([prefix])
 
     async def _run_sample(self) -> None:
         """Not long after the census, or its silences would be the last to be asked about again."""

@@ -41,18 +41,18 @@ class _Silence(NamedTuple):
 
 
 class Gaps:
-    """`outdate` hears of the prefixes to trace again. Where none can be, the saved `gaps` row makes
-    those hops unknown."""
+    """`mend` hears of each prefix to trace again, and from which vantages unless from all. Where
+    it cannot be, the saved `gaps` row makes those hops unknown."""
 
     def __init__(
         self,
         tracer: Tracer,
         ledger: Ledger,
         saved: Findings,
-        outdate: Callable[[Iterable[int]], None],
+        mend: Callable[[int, set[int] | None], None],
     ) -> None:
         self._tracer, self._prober = tracer, tracer.prober
-        self._ledger, self._outdate = ledger, outdate
+        self._ledger, self._mend = ledger, mend
         self._lasted, self._fallen = tracer.proving.lasted, tracer.proving.fallen
         self.awaited: set[Gap] = set()  # some shard may still find them untrue
         self._has_news = False
@@ -89,11 +89,11 @@ class Gaps:
 
     @property
     def may_strike(self) -> bool:
-        """Whether a tree may show a fallen gap, unknown to `outdate`."""
+        """Whether a tree may show a fallen gap, unknown to `mend`."""
         return self._has_news and bool(self._fallen)
 
     def strike(self) -> None:
-        """Outdate those trees. A step borrows its gap from any link to the same address."""
+        """Mend those trees. A step borrows its gap from any link to the same address."""
         if self.may_strike:
             vouched = {gap[1:] for gap in self._lasted}
             lost = {gap[1:] for gap in self._fallen} - vouched
@@ -101,7 +101,8 @@ class Gaps:
             trees = self._ledger.showing(
                 fars, lambda gap: gap in self._fallen or gap[1:] in lost, self._prober.alive
             )
-            self._outdate(trees - self._ledger.outdated.keys())
+            for tree in sorted(trees.keys() - self._ledger.outdated.keys()):
+                self._mend(tree, trees[tree])
         self._has_news = False
 
     def _start(self, silences: Iterable[_Silence]) -> None:
@@ -126,7 +127,7 @@ class Gaps:
         is_news = heard and silence[:3] not in self._tracer.proving.doubted
         is_news = heard and is_news and not await self._is_by_loss(silence, heard[0])
         if is_news and silence.since >= self._reopened.get(silence.prefix, 0):
-            self._outdate([silence.prefix])
+            self._mend(silence.prefix, None)
 
     async def _is_by_loss(self, silence: _Silence, reply: Result) -> bool:
         """Then nothing has changed, and another trace would meet as many false silences."""

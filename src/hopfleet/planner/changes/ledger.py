@@ -150,9 +150,9 @@ class Ledger:
 
     def showing(
         self, fars: set[Address | None], counts: Callable[[Gap], bool], vantages: Sequence[int]
-    ) -> set[int]:
+    ) -> dict[int, set[int] | None]:
         """The written trees whose spines cross a gap that `counts`, to one of these addresses.
-        Only the heads of these `vantages` are read."""
+        Each with those of the `vantages` whose heads do, or None if its own steps do."""
         shown, steps = self._shown, dict[int, set[Address]]()
         names = [*filter(None, fars), *(name for name in shown if shown[name] in fars)]
 
@@ -181,8 +181,11 @@ class Ledger:
             ids = ids + later
         joins = self._joins(self.where("joins", "head", ids)["tree"].unique().to_pylist())
         is_joined = pc.is_in(joins["head"], pa.array(ids, pa.int64()))
-        found.update(joins["tree"].filter(is_joined).unique().to_pylist())
-        return {tree for tree in found if self.is_written[tree]}
+        own = defaultdict[int, set[int]](set)
+        for tree, vantage, _ in rows_of(joins.filter(is_joined)):
+            own[tree].add(vantage)
+        both = {**own, **dict.fromkeys(found)}
+        return {tree: both[tree] for tree in both if self.is_written[tree]}
 
     def _joins(self, trees: Collection[int]) -> pa.Table:
         joins = self.where("joins", "tree", [*trees])

@@ -103,6 +103,7 @@ class Repairs:
             self.trace_again([tree])
         elif vantages := vantages - self._main.census.vantages.bad:
             self._rerouted[tree] |= vantages
+            self._is_busy = True
 
     def set_aside(self, tree: int) -> None:
         """Its members' own results. They keep their ends, and have their trees' paths."""
@@ -175,7 +176,7 @@ class Repairs:
         cut_short = ledger.searched_since(min(times)) if times else []
         moved, calm = (_Repair(since, cut_short, passages) for _ in range(2))
         tests = [self._sample_of(part) for part in sorted(parts, key=len, reverse=True)]
-        patched = {k: v for k, v in classes.items() if self._may_patch(k)}
+        patched = {k: v for k, v in classes.items() if self.may_patch(k)}
         moved.classes, moved.lacks = classes, main.absentees.hand_over(patched, without=whole)
         moved.held = [prefix for name in classes for prefix in self._class_of(name).tolist()]
         self._is_done[prefixes + moved.held] = False
@@ -263,7 +264,7 @@ class Repairs:
         tests = (wavers(self._prober, sent, constants.PROOF_TURNS) for sent in probes)
         return not probes or any(await tracer.tasks.gather(tests))
 
-    def _may_patch(self, tree: int) -> bool:
+    def may_patch(self, tree: int) -> bool:
         is_fresh = self._ledger.times_rerouted[tree] < constants.REPAIRS
         return is_fresh and self._prober.has_credit(tree)
 
@@ -283,11 +284,16 @@ class Repairs:
         """Those vantages' results and paths. The class then lacks them, as if they had been away,
         which a successor sees too."""
         ledger, note = self._ledger, self._prober.note
+        alike = defaultdict[frozenset[int], list[Array]](list)
+        for name, vantages in classes.items():
+            alike[frozenset(vantages)].append(self._class_of(name))
+        pairs = {(name, min(classes[name])) for name in classes}  # these rows count its patches
+        for some, members in alike.items():
+            pairs.update(self.answers.withdraw(np.concatenate(members), some))
+        for pair in sorted(pairs):
+            note("rerouted", *pair, ledger.last_id)
         for name, rows in ledger.written(classes).items():
             vantages = classes[name]
-            pairs = self.answers.withdraw(self._class_of(name), vantages)
-            for pair in sorted({*pairs, (name, min(vantages))}):  # its own rows count its patches
-                note("rerouted", *pair, ledger.last_id)
             for vantage in sorted(vantages):
                 note("joins", name, vantage, -1)
             note("onward", name, None, None, 0)
