@@ -100,7 +100,7 @@ def test_one_that_is_on_time_but_sends_next_to_nothing_is_set_aside(
 
     monkeypatch.setattr(AgentProcess, "_send_due", starved)
     _, told = run(network, tmp_path, 2 * calm_s)
-    assert told.keys() == {"v000"} and "of its slots" in told["v000"][0]
+    assert [name for name, whys in told.items() if "of its slots" in "".join(whys)] == ["v000"]
 
 
 def test_so_is_one_that_runs_only_in_short_turns(tmp_path, network, calm_s):

@@ -446,8 +446,10 @@ class Lessor:
 
 
 def _usual(delays: list[float]) -> float:
-    """Never the longest, unless it is the only one."""
-    return sorted(delays)[int(DELAY_QUANTILE * (len(delays) - 1))] if delays else 0.0
+    """In a small fleet the quantile is the longest, and that must not be one late agent's."""
+    ordered = sorted(delays) or [0.0]
+    quantile = ordered[math.ceil(DELAY_QUANTILE * len(ordered)) - 1]
+    return min(quantile, ordered[-2:][0] + SLOT_WIDTH_S)
 
 
 def _transit_s(seat: _Seat, usual_s: float) -> float:
