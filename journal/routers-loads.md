@@ -27,7 +27,18 @@ On a new `internet` seed, 927, `asked` was within 0.2% in all. Three routers wer
 
 Not built: charging a silence to the router that the probe was booked at. That would count probes past a path's end and to silent branches as drops.
 
-A vantage that misses four times the median share, at many routers, has its silences charged to none. A test with drawn results shows that rule; none of these networks had a policer.
+## Loss that follows one vantage
+
+A policer at one vantage would make the shared routers look as if they dropped. So a vantage that misses four times the median share is suspect.
+
+| its silences are charged to none if | five Linux routers in namespaces, 10 a second for each source | a policer of 3 a second at one of three vantages |
+|---|---|---|
+| they are at many routers | 0 of 31 drops shown: such limits hit the busiest vantage everywhere | not run |
+| a quarter came from routers that had not answered it for 1.5 s | 38 of 42 | 95 and 101 false misses |
+| a tenth did | 7 of 40: the target's host has many addresses, and each looked idle | none, on three seeds |
+| the same, without hosts | 32 of 32, and 69 of 76 | none |
+
+In each of those Linux rounds, `answered` equalled the kernel's count at every router.
 
 ## What it cannot show
 

@@ -5,7 +5,7 @@ import time
 from playwright.sync_api import expect
 
 from hopfleet.api.backend import SavedMaps
-from hopfleet.core.events import Kind
+from hopfleet.core.events import Kind, Link
 from hopfleet.core.findings import Ending
 from hopfleet.maps import words
 from hopfleet.topology.ends import Basis
@@ -95,3 +95,30 @@ def test_a_doubted_end_says_why(page, serve, tmp_path):
         ]
     )
     expect(page.locator("#contents")).to_contain_text(words.ENDINGS["ambiguous"])
+
+
+def test_a_dead_router_and_an_unused_link_are_told_apart(page, url, fleet):
+    now, links = time.time(), (Link(ip(1), ip(2)), Link(ip(2), ip(7)))
+    place = {"near": ip(1), "far": ip(2), "links": links, "alternatives": (Link(ip(7), ip(8)),)}
+    fleet.report(
+        change("router", at=now, kind=Kind.ROUTER_DOWN, router='<b>"core', **place),
+        change("link", "unused", now, kind=Kind.LINK_UNUSED, near=ip(4), far=ip(5)),
+    )
+    page.goto(f"{url}/#event=1&router={ip(7)}")
+    lanes = page.locator("#timeline .subject")
+    expect(lanes.nth(0).locator(".chip.bad")).to_have_text("router down")
+    expect(lanes.nth(0)).to_contain_text('<b>"core')
+    expect(lanes.nth(1).locator(".chip.warn")).to_have_text("link unused")
+    expect(page.locator("#event")).to_contain_text(f"{ip(2)} → {ip(7)}Or else")
+    expect(page.locator("#router-events")).to_contain_text("1 event has touched this router")
+
+
+def test_vantages_that_cannot_be_watched_are_named(page, url):
+    def answer(route):
+        changes = {"monitoring": True, "unwatched": {"v1": "late"}}
+        route.fulfill(json=route.fetch().json() | changes)
+
+    page.route("**/v1/events?*", answer)
+    page.goto(url)
+    expect(page.locator("#monitoring .warn")).to_have_attribute("title", "v1 (late)")
+    page.unroute_all(behavior="ignoreErrors")

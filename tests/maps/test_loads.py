@@ -49,13 +49,18 @@ def test_a_probe_that_did_not_wait_for_a_slow_refusal_is_no_miss(tmp_path, wait_
     assert counts(sketch.build(tmp_path))[9] == expected
 
 
-def test_loss_that_follows_one_vantage_is_no_routers(tmp_path):
+@pytest.mark.parametrize(("after_s", "asked"), [(0.1, 63), (5, 3)], ids=["limits", "uplink"])
+def test_loss_that_follows_one_vantage_is_no_routers_unless_it_had_just_answered(
+    tmp_path, after_s, asked
+):
     sketch = Sketch(1, vantages=3)
     for vantage in range(3):
-        sketch.route(vantage, 0, [1, 2, 3, 9])
+        sketch.route(vantage, 0, [1, 2, 3, 9], time=1.7e9)
     for _ in range(60):
-        sketch.probe(0, 0, [None] * 4)
-    assert set(counts(sketch.build(tmp_path)).values()) == {(3, 3)}
+        sketch.probe(0, 0, [None] * 4, time=1.7e9 + after_s)
+        sketch.hop(0, 0, 5, None, time=1.7e9 + 5)  # the target's own limit tells nothing
+    sketch.hop(0, 0, 5, "2001:db8:1::1", outcome=Outcome.UNREACHABLE, code=4, time=1.7e9)
+    assert set(counts(sketch.build(tmp_path)).values()) == {(asked, 3)}
 
 
 def test_a_late_answer_counts_once(tmp_path):

@@ -24,7 +24,7 @@ def write_loads(
     directory: Path, requests: Requests, addresses: ix.Addresses, texts: pa.Array, job: Job
 ) -> tuple[Load, ...]:
     """Returns the few for the manifest. Targets that answer for themselves are left out."""
-    asked, answered, peak = requests.counts(addresses.router)
+    asked, answered, peak = requests.counts(addresses.router, addresses.seen)
     ids = distinct(addresses.router[addresses.seen])
     ids = ids[asked[ids] > 0]
     place, listed = addresses.inventory[ids], job.inventory

@@ -24,11 +24,12 @@ from hopfleet.maps.arrays import (
 )
 from hopfleet.maps.building.compact import AddressBook
 from hopfleet.maps.hops import flow_hashes
-from hopfleet.maps.index import high, pair_key
 
 LONGEST_WAY_BACK_S = 0.25  # the rest of a longer round trip was spent before the error was made
 TWIN_S = 30.0  # further apart, a route or an uplink may have failed between two probes
 LOSSY = 4  # times the median vantage's share of misses
+UNEXPLAINED = 0.1  # of those, at routers that had not just answered it
+REFILL_MS, EARLY_MS = 1500, 50  # what "just" is; and by how much two slots may be out of order
 ROWS_PER_TASK = 1 << 21
 _ERRORS = (Outcome.TIME_EXCEEDED, Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG)
 _AFTER_THE_FACT = (Outcome.LATE, Outcome.COPY)
@@ -47,7 +48,7 @@ class Counts(NamedTuple):
 class Requests:
     def __init__(self, book: AddressBook, vantages: int) -> None:
         self._book, self._vantages = book, vantages
-        self._heard: list[Array] = []  # by vantage, for each part
+        self._heard: list[Array] = []  # the vantages of `_keys`
         self._misses: list[tuple[Array, Array]] = []  # keys as below, and their vantages
         self._keys: list[Array] = []  # (address, millisecond, whether it answered), by part
         self._late = np.zeros(0, np.int64)
@@ -91,24 +92,36 @@ class Requests:
 
         self._keys.append(keys(heard, heard) | 1)
         self._misses.append((keys(silent, twin), vantage[silent]))
-        self._heard.append(np.bincount(vantage[heard], minlength=self._vantages))
+        self._heard.append(vantage[heard])
 
-    def _routers_misses(self, router: Array) -> Array:
-        """Without those of a vantage that loses far more than the others, and at many routers."""
+    def _routers_misses(self, router: Array, is_router: Array) -> Array:
+        """Without those of a vantage that loses far more than the others, unless routers' limits
+        for each source explain that: such a bucket is empty only just after its own answers."""
         keys, vantage = map(np.concatenate, zip(*self._misses, strict=True))
+        kept = is_router[keys >> _SHIFT]  # a host has one limit for many addresses
+        keys, vantage = keys[kept], vantage[kept]
         missed = np.bincount(vantage, minlength=self._vantages)
-        asked = missed + sum(self._heard)
+        asked = missed + sum(np.bincount(each, minlength=self._vantages) for each in self._heard)
         share = missed / np.maximum(asked, 1)
-        places, counts = np.unique(pair_key(vantage, router[keys >> _SHIFT]), return_counts=True)
-        most = np.zeros_like(missed)
-        np.maximum.at(most, high(places), counts)
         usual = np.sort(share[asked > 0])[: (np.count_nonzero(asked) + 1) // 2].max(initial=0)
-        is_lossy = (share > LOSSY * usual) & (share > DROPPING_SHARE / 2) & (2 * most < missed)
-        return np.asarray(keys[~is_lossy[vantage]])
+        is_suspect = (share > LOSSY * usual) & (share > DROPPING_SHARE / 2)
+        if not is_suspect.any():
+            return np.asarray(keys)
 
-    def counts(self, router: Array) -> Counts:
-        """`router` has one of the same ids for each address. It can be called once."""
-        self._keys.append(self._routers_misses(router))
+        def in_time(keys: Array, vantage: Array) -> Array:
+            keys, vantage = keys[is_suspect[vantage]], vantage[is_suspect[vantage]]
+            places = hashed(vantage, router[keys >> _SHIFT]) >> np.uint64(_SHIFT + 1)
+            return np.asarray(places.astype(np.int64) << _SHIFT | keys % (1 << _SHIFT) >> 1)
+
+        answers = np.sort(np.concatenate([[-REFILL_MS], *map(in_time, self._keys, self._heard)]))
+        misses = in_time(keys, vantage)
+        is_idle = misses - answers[answers.searchsorted(misses + EARLY_MS) - 1] >= REFILL_MS
+        idle = np.bincount(vantage[is_suspect[vantage]], is_idle, self._vantages)
+        return np.asarray(keys[~(idle > UNEXPLAINED * missed)[vantage]])
+
+    def counts(self, router: Array, is_router: Array) -> Counts:
+        """Both are by address, and `router` has the same ids. It can be called once."""
+        self._keys.append(self._routers_misses(router, is_router))
 
         def by_router(keys: Array) -> Array:
             keys[:] = np.sort(
