@@ -109,7 +109,7 @@ def _gains(lines: list[dict]) -> dict[str, np.ndarray]:
 
 
 def report(lines: list[dict]) -> None:
-    rounds = [line for line in lines if "round" in line]
+    rounds = [line for line in lines if line.get("round", {}).get("phase") == "probing"]
     began, last = rounds[0]["round"]["started"], rounds[-1]["round"]
     phases = _phases(rounds, began)
     probes = Counter({k.removeprefix("probes_"): n for k, n in last["counters"].items()})

@@ -8,3 +8,67 @@ The fleet wants over 1,500 core-minutes, and on one machine the agents, the emul
 With a core for every shard and for the keeper, how long does a cold round of 66c9476b take, and what holds it in each phase?
 
 The smallest fleet that answers that has three replicas, three workers, an emulator and two machines for 600 agents, with 8 cores each.
+
+## The run
+
+`python -m bench.machines prepare --size meridian --seed 810101 --set refusing_unused=0.5 --rounds 1 --shards 18 --emulators 6`, read with `python -m bench.timeline`. It ran once, on nine AMD EPYC virtual machines 2 ms apart.
+
+**It did not end, and it is void.** Other tenants took up to 60% of the emulator's and the agents' cores, and the emulator fell 3.3 s behind. Those stalls gave 383 routers false limits, so it was cancelled after 59 minutes at 56%, with 97M probes.
+Its counters were read once in mid-round. They showed 31 overrun routers. The 25 that were looked at had dropped 1 to 11 replies each, eleven of them in the same second. On a void run that proves nothing either way.
+
+| | minutes | how it is counted |
+|---|--:|---|
+| this round, to 56% | 59 | and 6.0 more to publish |
+| the limit of any system | 3.3 | 20,000 prefixes behind one last hop, at 100 replies a second |
+| at the default share | 6.7 | the same at 50 |
+| for the probes that it sent: hubs | 28 | the hottest core router's 83,500 replies, at 50 a second |
+| for the probes that it sent: cores | 21 | 1,500 core-minutes without the emulator, over 72 cores |
+
+No phase ended, so the table has the marks that shards did reach. There are 17 that trace, and one for aliases.
+
+| phase | half of the shards, min | 90% | the last | why it was last |
+|---|--:|--:|--:|---|
+| half of a shard's last hops | 8.3 | 19.4 | 30.3 | probably the largest last hops: a few routers hold all of such a shard's census |
+| three quarters of them | 24.0 | 43.9 | 51.8 | the same. Last hops of 9,041, 8,077 and 3,905 prefixes were held to 3 to 8 replies a second by false limits |
+| all last hops; trees | | | | not reached. Shards stood at 54 to 70% |
+| alias probes | | | 54 | one shard sends them all, and follows the others |
+| publishing | | | 6.0 | one builder: 1,147 CPU seconds, 7.8 GB |
+
+| one request | typical | slowest 1% |
+|---|--:|--:|
+| a shard's booking at the keeper | 25 to 50 ms | over 0.5 s |
+| a probe's round trip, in walks | 74 ms | over 0.48 s |
+| saving a result | 0.5 to 1 s | about 1 s |
+| a link's way to the other shards | 0.75 to 1 s | 1.5 to 2 s |
+
+Per cent of the machines' cores over those 58 minutes. Sending is the kernel's time, which includes the machines' own tunnels. No machine sent over 21 MB a second.
+
+| machines | computing | sending | disk | taken by other tenants | idle | idle for what |
+|---|--:|--:|--:|--:|--:|---|
+| 3 workers | 53 to 80 | 7 to 9 | 0 | 4 to 20 | 7 to 35 | two had a process for each core, and the third had two cores spare |
+| 2 with 300 agents each | 26 to 27 | 15 to 19 | 0 | 27 to 34 | 20 to 32 | slots. An agent was ready without a core for a tenth of the time |
+| 3 replicas | 7 to 10 | 7 to 11 | under 1 | 8 to 21 | 59 to 78 | batches |
+| the emulator | 14 | 10 | 0 | 41 | 36 | packets |
+
+| processes | core-minutes | of a core each | µs a probe | peak memory |
+|---|--:|--:|--:|--:|
+| 18 shards | 829 | 69 to 90%; 25% for aliases | 510 | 68 GB |
+| 600 agents | 379 | 1% | 233 | 138 MB at most |
+| the keeper, its helper and its spare | 86 | 73%, 61% and 13% | 53 | 5.4 GB |
+| replicas, etcd and workers' relays | 186 | | 115 | |
+| the builder | 19 | | 12 | 7.8 GB |
+
+| step | `census` | `search` | `span` | `member` | `prove` | `step` | `alias` | `recheck` | all else |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| probes, M | 39.2 | 15.9 | 9.5 | 8.7 | 6.5 | 5.6 | 3.1 | 2.2 | 6.7 |
+
+## What it shows
+
+- **More cores alone do not help.** With a core each, shards were 80% busy and sent only 1,000 to 1,500 probes a second each after the first ten minutes. In those first minutes each sent about 3,000 for the same CPU. So their cost follows what waits, or what they hold, more than what they send. No profile was taken.
+- **145,000 to 410,000 probes waited for budget all the time.** The four hottest routers that had no false limit gave 74,000 to 83,500 replies each, at 25 to 31 a second under backlog, where 50 are allowed.
+- **The census took 23 probes for each last hop that it found,** and was still a quarter of all probes in minute 35.
+- **The keeper's helper is nearly as busy as the keeper,** and each took over half a core at a mean of 28,000 probes a second.
+- **Stalls of a machine become routers' limits.** In the spells when 2 to 8% of replies took over 0.5 s, busy routers that had dropped nothing were held to a median of 20 a second, and some stayed so for 40 minutes. A last hop of 17,000 replies got its limit from about a dozen unanswered probes and 100 late replies.
+  A real fleet has such stalls, so this is a bug and no accident of the test.
+
+The phases' ends and the long tail still need a round that ends. These machines cannot give a round that counts, unless the emulator gets cores that nobody else uses.
