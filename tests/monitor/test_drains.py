@@ -3,7 +3,7 @@
 import pytest
 
 from hopfleet.events.render import headline
-from hopfleet.lab.emulator import Kind, Transient
+from hopfleet.lab.emulator import Change, Kind, Transient
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Quirk
 from hopfleet.lab.simulator import Incident, Mishap
@@ -61,6 +61,14 @@ def test_either_ends_address_shows_that_a_link_works(answers, tmp_path):
     assert (event.kind, event.may_be_idle) == (
         ("link_unused", False) if answers == "B" else ("link_down", True)
     )
+
+
+def test_a_drained_bundle_is_unused(tmp_path):
+    scene = Scene(answering(with_spare().widen("A B", 2)), tmp_path)
+    changes = (Change(Kind.METRIC, scene.link("A B") + n, cost=100) for n in range(2))
+    watch = scene.watch()
+    assert after(scene, watch, *changes) == ["link_unused A B"]
+    assert len(watch.events[0].links) == 2
 
 
 def test_a_link_that_a_new_one_has_emptied_is_unused(tmp_path):

@@ -133,7 +133,7 @@ class Blame:
     async def _inspect(self, cause: Loss) -> list[Loss]:
         """The wires of its link. The first shows it best, and has what is found of it."""
         wires, found = cause.wires, [cause]
-        if not wires.is_veiled(cause.wire):
+        if not (wires.is_veiled(cause.wire) or self._inspections.has_sibling(cause.site)):
             self._examine(cause)
         others = await self._sweep(wires.akin(cause.wire), cause.first_seen)
         if wires.is_veiled(cause.wire) and not cause.works:  # an egress goes with either link

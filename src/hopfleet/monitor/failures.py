@@ -215,7 +215,7 @@ class Failures:
     def _begin(self, event: Event, losses: Sequence[Loss], flows: list[Answers]) -> None:
         def is_same(it: Failure) -> bool:
             are_links = not (event.router or it.event.router)
-            return it.event.subject == event.subject or (are_links and bool(own & it.wires))
+            return it.event.subject == event.subject or (are_links and losses[0].wire in it.wires)
 
         own = {*(each.wire for each in losses), *self._back(losses[0])}
         last = next((it for it in self._known.values() if not it.is_down and is_same(it)), None)

@@ -4,7 +4,7 @@ Routers keep a direct route to a working link's subnet, whatever its metric. So 
 address at one end or the other crosses the link, if it gets to the router that lacks that address.
 """
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from dataclasses import dataclass
 from enum import IntEnum
 from itertools import cycle, islice, product
@@ -64,44 +64,59 @@ class Finding:
 
 
 class Inspections:
-    def __init__(self, asker: Asker, wires: Wires, visits: Visits) -> None:
-        self._asker, self._wires, self._baseline, self._visits = (
-            asker,
-            wires,
-            wires.baseline,
-            visits,
-        )
+    """`lost` holds the wires that have lost their flows."""
+
+    def __init__(self, asker: Asker, wires: Wires, visits: Visits, lost: Container[int]) -> None:
+        self._asker, self._wires, self._baseline = asker, wires, wires.baseline
+        self._visits, self._lost = visits, lost
 
     async def of_link(self, site: Site, is_thorough: bool = False) -> Finding:
-        flow_hops = self._spread(site.flow_hops, FIRST)
-        has_sibling = self._is_in_bundle(site) or any(
-            self._has_sibling(site, each) for each in site.courses
-        )
-        fars = {*self.addresses_of(site.far)}
+        if not (flow_hops := self._spread(site.flow_hops, FIRST)):
+            return Finding()
+        has_sibling, fars = self.has_sibling(site), {*self.addresses_of(site.far)}
 
         def crosses(it: Visit) -> bool:
-            before = it.hops.get(it.answered_at - 1 - site.gap)
-            return self._are_one(before, site.near if it.address in fars else site.far)
+            """A parallel link that is in use carries none back to a router that its flows pass."""
+            before, is_there = it.hops.get(it.answered_at - 1 - site.gap), it.address in fars
+            is_telling = not has_sibling or (it.flow_hop in flow_hops and not is_there)
+            return is_telling and self._are_one(before, site.near if is_there else site.far)
+
+        def works() -> bool:
+            is_back = not has_sibling and self._is_crossed_back(site, visits)
+            return is_back or any(map(crosses, visits))
 
         asked = [Visit(at, site.far, is_patient=not n) for n, at in enumerate(flow_hops)]
-        if is_thorough := is_thorough and bool(flow_hops) and not has_sibling:
-            ends = self._further_addresses(site)
+        if is_thorough:
+            ends = self._mates(site) if has_sibling else self._further_addresses(site)
             asked += [Visit(flow_hops[0], each, is_patient=False) for each in ends]
+        if is_thorough and not has_sibling:
             asked += [Visit(flow_hops[-1], it, Method.UDP, False) for it in (site.far, site.near)]
-        visits = await self._visits.pay(asked, site.gap, None if has_sibling else crosses)
-        if is_thorough and not (any(map(crosses, visits)) or self._is_crossed_back(site, visits)):
+        visits = await self._visits.pay(asked, site.gap, crosses)
+        if is_thorough and not (has_sibling or works()):
             # Where addresses are routed as their routers are, it depends on the flow and vantage.
             kinds = dict.fromkeys((it.address, it.method) for it in visits if it.answered_at)
-            others = self._spread(
-                [*site.opposite, *self._asker.from_elsewhere(flow_hops[0], FURTHER)], FURTHER
-            )
             either = {address in fars: (address, method) for address, method in reversed(kinds)}
-            further = [*product(flow_hops, kinds), *product(others, either.values())]
+            others = [*site.opposite, *self._asker.from_elsewhere(flow_hops[0], FURTHER)]
+            further = (
+                *product(flow_hops, kinds),
+                *product(self._spread(others, FURTHER), either.values()),
+            )
             asked = [Visit(at, to, method, False) for at, (to, method) in further]
             visits += await self._visits.pay(asked, site.gap, crosses)
-        if not has_sibling and (any(map(crosses, visits)) or self._is_crossed_back(site, visits)):
+        if works():
             return Finding(Health.WORKS, is_passable=True, is_heard=True)
         return await self._read(site, [each for each in visits if each.address == site.far])
+
+    def has_sibling(self, site: Site) -> bool:
+        """Whether another link between its routers may be in use. That would carry the probes to
+        the link's own addresses, if they outlast its failure."""
+        wires, baseline = self._wires, self._baseline
+        near, far = baseline.id(site.near), baseline.id(site.far)
+        others = wires.after(near) if NONE not in (near, far) else ()
+        alike = (wires.into(it) for it in others if it != far and self._may_be_one(it, far))
+        own = (it for some in alike for it in some if wires.upstream[it] == baseline.router[near])
+        is_mapped = any(not (it in self._lost or wires.ends_in_egress(it)) for it in own)
+        return is_mapped or any(self._takes_sibling(site, each) for each in site.courses)
 
     async def is_dead(self, sites: Sequence[Site], exits: Sequence[Site], is_cut: bool) -> bool:
         """Of the router that these links lead into and out of. None of its addresses answers, and
@@ -224,17 +239,7 @@ class Inspections:
         least = min(max(each.top for each in visits) + 2, at.hop - 1 - site.gap)
         return any(it.answered_at or it.end >= least > 1 for it in controls)
 
-    def _is_in_bundle(self, site: Site) -> bool:
-        """Whether the map may have another link between its routers. That would carry the probes
-        to the link's own addresses, if they outlast its failure."""
-        wires, baseline = self._wires, self._baseline
-        near, far = baseline.id(site.near), baseline.id(site.far)
-        others = wires.after(near) if NONE not in (near, far) else ()
-        alike = (it for it in others if it != far and self._may_be_one(it, far))
-        return any(not wires.ends_in_egress(wires.into(each)[0]) for each in alike)
-
-    def _has_sibling(self, site: Site, course: Course) -> bool:
-        """Whether the flow may now take such a link."""
+    def _takes_sibling(self, site: Site, course: Course) -> bool:
         baseline, far = self._baseline, self._baseline.id(site.far)
         identities = baseline.identities
         for hop in (it + 1 + site.gap for it in course.hops):
@@ -271,8 +276,14 @@ class Inspections:
         return bool(self._baseline.identity[one] == self._baseline.identity[other])
 
     def _are_one(self, heard: Address | None, address: Address) -> bool:
-        routers = self._baseline.routers
-        return heard == address or bool(routers([heard]) & routers([address]))
+        """A router also has the other end of each link that leaves it."""
+        wires, baseline, id = self._wires, self._baseline, self._baseline.id(address)
+        if heard is None or heard == address or id == NONE:
+            return heard == address
+        if baseline.id(heard) != NONE:
+            return baseline.routers([heard]) == baseline.routers([address])
+        exits = (it for it in wires.after(id) if wires.are_mates(heard, baseline.address(it)))
+        return any(not wires.is_veiled(wires.into(each)[0]) for each in exits)
 
     def _spread(self, flow_hops: Sequence[FlowHop], count: int) -> list[FlowHop]:
         """So many, from as many vantages as can be."""

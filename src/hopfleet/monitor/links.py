@@ -57,7 +57,8 @@ class Links:
     ) -> None:
         self._prober, self._asker, self._wires, self._suspect = gate.prober, asker, wires, suspect
         visits = Visits(gate.prober, asker, wires.baseline)
-        inspections = Inspections(asker, wires, visits)
+        self._lost: dict[int, Loss] = {}
+        inspections = Inspections(asker, wires, visits, self._lost)
         self._reviews = reviews = Reviews(gate.prober, asker, inspections, self._names_a_router)
         self.failures = Failures(gate.prober, asker, wires, impact, emit, self._revive_all, reviews)
         self._crossings = Crossings(gate.prober, asker, wires)
@@ -69,7 +70,6 @@ class Links:
         self._turnstile = Turnstile(gate.prober.tasks, MOST_CHECKS)
         self._checks: dict[int, Task[None]] = {}
         self._lapsed: dict[int, set[FlowHop]] = {}  # witnesses that left while it still worked
-        self._lost: dict[int, Loss] = {}
         self.sentinels = it = Sentinels(gate, "sentinel", 2 * len(wires), self._alarm)
         it.expected[:], it.by_router[len(wires) :] = np.append(wires.far, wires.near), True
         it.period_s[:] = np.tile(np.where(self._is_favoured(), BUSY_PERIOD_S, PERIOD_S), 2)
