@@ -1,11 +1,16 @@
 """Vantages that are late, or that a map lacks."""
 
+import asyncio
+from unittest.mock import AsyncMock
+
 import pytest
 
+from hopfleet.coordinator import monitoring
 from hopfleet.core.tasks import Future
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.simulator import Incident, Mishap
 from hopfleet.lab.simulator.watch import Watch
+from hopfleet.monitor.charts import Chart
 from hopfleet.shard.dispatcher import Dispatcher
 from tests.monitor.scenes import FOR_GOOD_S, Scene
 
@@ -40,8 +45,9 @@ def test_a_vantage_that_does_not_deliver_hides_no_failure(spares, vantage, monke
         watch.change(spares.fail(ends))
     assert sorted(spares.told(watch.run(60))) == ["link_down A B", "link_down N C"]
     assert watch.monitor.unwatched == {f"v00{vantage}": "late"}
+    assert watch.monitor.unwatched_links == 2, "those from its gateway to the core"
     watch._prober.tasks.resolve(end, None)
-    assert not watch.run(10) and not watch.monitor.unwatched
+    assert not (watch.run(10) or watch.monitor.unwatched or watch.monitor.unwatched_links)
 
 
 def test_a_pause_makes_no_vantage_late(spares):
@@ -79,3 +85,23 @@ def test_a_vantage_that_no_map_has_is_reported(spares, tmp_path):
     without_agent(watch := spares.watch(), tmp_path, 2)
     (alone := Watch(spares.network, spares.job, watch._charts[-1].baseline.map.directory)).run(10)
     assert alone.monitor.unwatched == {"v002": "missed"}
+
+
+def test_a_fleets_monitor_reads_the_map_before_for_such_a_vantage(spares, tmp_path, monkeypatch):
+    without_agent(watch := spares.watch(), tmp_path, 2)
+    watch.monitor.stop()
+    later, sink = watch._charts[-1].baseline.map.directory, AsyncMock()
+    before = AsyncMock(side_effect=lambda version, _: spares.map if version == 2 else None)
+    sink.history.return_value = []
+    monkeypatch.setattr(monitoring, "REPORT_S", 0)
+    monkeypatch.setattr(Chart, "is_fresh", lambda *_: False)
+
+    async def unwatched():
+        given = watch._prober, spares.job, later, sink, False, before
+        task = asyncio.create_task(monitoring.monitor(*given))
+        while not sink.report.await_args or sink.report.await_args.args[3]:
+            assert not task.done()
+            await asyncio.sleep(0.001)
+        return sink.report.await_args_list[0].args[3]
+
+    assert asyncio.run(asyncio.wait_for(unwatched(), 60)) == {"v002": "missed"}

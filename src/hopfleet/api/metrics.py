@@ -87,6 +87,7 @@ def _events(seen: Monitoring) -> Iterator[Metric]:
     yield _gauge("monitor_silent_seconds", "Since the monitor last reported.", seen.silent_s)
     unwatched = {str(why): [*seen.unwatched.values()].count(why) for why in Blindness}
     yield _family("unwatched_vantages", "That run, but cannot monitor.", "why", unwatched)
+    yield _gauge("unwatched_links", "Mapped, but with no flow to send.", seen.unwatched_links)
     yield _gauge("webhook_waiting_events", "Events that the webhook has yet to take.", seen.backlog)
     yield CounterMetricFamily("hopfleet_webhook_dropped_events", "From its queue.", seen.dropped)
 

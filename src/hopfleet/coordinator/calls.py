@@ -129,6 +129,7 @@ class Observed(msgspec.Struct):
     office: Office | None = None
     retired: list[str] = []
     unwatched: dict[str, Blindness] = {}
+    unwatched_links: int = 0
 
 
 # Replicas. Only the leader takes a command.

@@ -52,6 +52,7 @@ class EventWriter:
         self._grown = asyncio.Event()
         self._heard_at = -math.inf
         self.unwatched: dict[str, Blindness] = {}
+        self.unwatched_links = 0
         self._readings: dict[str, tuple[float, Reading]] = {}
 
     async def run(self) -> None:
@@ -82,7 +83,7 @@ class EventWriter:
     def page(self, query: Query) -> Page:
         page = self.saved.page(query)
         page.monitoring = time.monotonic() < self._heard_at + SILENT_S
-        page.unwatched = self.unwatched
+        page.unwatched, page.unwatched_links = self.unwatched, self.unwatched_links
         return page
 
     def monitoring(self, mapped_at: float) -> Monitoring:
@@ -98,6 +99,7 @@ class EventWriter:
             backlog=saved.backlog if self._config.webhook else 0,
             dropped=saved.dropped,
             unwatched=self.unwatched,
+            unwatched_links=self.unwatched_links,
         )
 
     async def _take_over(self) -> None:
@@ -209,7 +211,7 @@ def mount_events(server: Server, view: View, writer: Callable[[], EventWriter | 
         async with turn:
             if report.office and not await _is_held(view, report.office):
                 raise Unavailable("this monitor is not in office")
-            ready().unwatched = report.unwatched
+            ready().unwatched, ready().unwatched_links = report.unwatched, report.unwatched_links
             await ready().report(report.events, report.readings, report.retired)
 
     async def tell(since: float, _: Peer) -> list[Event]:

@@ -87,7 +87,8 @@ async def _report(running: Monitor, sink: Sink, end: Future[None]) -> None:
         while True:
             is_last, (events, readings) = end.done, running.take()
             if events or running.is_watching:
-                await sink.report(events, readings, running.retired, running.unwatched)
+                unwatched = running.unwatched, running.unwatched_links
+                await sink.report(events, readings, running.retired, *unwatched)
             if is_last:
                 return
             await asyncio.sleep(REPORT_S)

@@ -56,6 +56,7 @@ class FleetSink:
         readings: Sequence[Reading] = (),
         retired: Collection[str] = (),
         unwatched: Mapping[str, Blindness] | None = None,
+        unwatched_links: int = 0,
     ) -> None:
         self.unwatched = dict(unwatched or {})
         self._readings |= {each.pair: each for each in readings}
@@ -64,7 +65,8 @@ class FleetSink:
             readings = [*(it for it in self._readings.values() if it.time > since), *readings]
         for start in range(0, len(events) or 1, MAX_PAGE):
             some = list(events[start : start + MAX_PAGE]), [] if start else list(readings)
-            await self._insist(REPORT, Observed(*some, self._office, [*retired], self.unwatched))
+            told = Observed(*some, self._office, [*retired], self.unwatched, unwatched_links)
+            await self._insist(REPORT, told)
         self._reported_at = time.monotonic()
 
     async def _insist(self, method: Method[Request, Reply], request: Request) -> Reply:

@@ -154,9 +154,10 @@ class Sink(Protocol):
         readings: Sequence[Reading] = (),
         retired: Collection[str] = (),
         unwatched: Mapping[str, Blindness] | None = None,
+        unwatched_links: int = 0,
     ) -> None:
         """Return once a majority has the events, in this order. Repeats are harmless. The last
-        two are all of the monitor's."""
+        three are all of the monitor's."""
 
 
 class Monitoring(msgspec.Struct, kw_only=True):
@@ -169,3 +170,4 @@ class Monitoring(msgspec.Struct, kw_only=True):
     backlog: int  # of the webhook
     dropped: int  # from that, untaken
     unwatched: dict[str, Blindness] = {}  # by vantage
+    unwatched_links: int = 0

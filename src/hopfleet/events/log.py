@@ -32,6 +32,7 @@ class Page(msgspec.Struct):
     latest: int = 0  # the highest, whatever was asked for
     monitoring: bool = False  # a monitor is at work, so more may come
     unwatched: dict[str, Blindness] = {}  # the vantages that it cannot watch from
+    unwatched_links: int = 0  # that none of the others is known to cross
 
 
 class Query(msgspec.Struct, frozen=True):

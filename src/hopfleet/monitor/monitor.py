@@ -41,6 +41,7 @@ class Monitor:
         self._events: list[Event] = []
         self._host, self._chart, self._has_round = host, chart, has_round
         self._earlier: list[Monitor] = []
+        self._counted = list[int](), len(chart.wires)  # vantages, and the wires that they leave
         self._prober = ContainedProber(host)
         self._deliveries = prober = Deliveries(self._prober)
         self._gate = gate = Gate(prober, chart.baseline, has_round)
@@ -92,6 +93,13 @@ class Monitor:
         found = {name: why for name in alive if (why := oldest._chart.unmapped.get(name))}
         late = (each for it in (self, *self._earlier) for each in it._deliveries.late)
         return found | {vantages[each].name: Blindness.LATE for each in late}
+
+    @property
+    def unwatched_links(self) -> int:
+        """Of the latest map."""
+        if (alive := self._deliveries.alive) != self._counted[0]:
+            self._counted = alive, self._chart.wires.count_unwatched(alive)
+        return self._counted[1]
 
     def adopt(self, earlier: Chart, history: Iterable[Event]) -> None:
         """Watch from the vantages that later maps lack, too."""

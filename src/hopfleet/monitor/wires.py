@@ -4,7 +4,7 @@ A wire is an upstream router and the address that answers after it. The map has 
 into that router, and all of them fail together.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from itertools import pairwise
 
 import numpy as np
@@ -134,6 +134,11 @@ class Wires:
     def is_veiled(self, wire: int) -> bool:
         """A router that is silent or answers from its egress does not show the link into it."""
         return bool(self.gap[wire]) or self.ends_in_egress(wire)
+
+    def count_unwatched(self, senders: Sequence[int]) -> int:
+        """Those that no known flow of these of the job's vantages crosses."""
+        is_usable = np.isin(self.baseline.sender, senders)[self.witnesses["vantage"]]
+        return int(np.count_nonzero(~(is_usable & (self.witnesses["hop"] > 0)).any(axis=1)))
 
     def link(self, wire: int) -> Link:
         return Link(*(text(self.baseline.address(it.item(wire))) for it in (self.near, self.far)))
