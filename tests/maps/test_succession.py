@@ -12,7 +12,7 @@ from hopfleet.coordinator import chores
 from hopfleet.coordinator.state import Phase, State
 from hopfleet.coordinator.state import Round as Record
 from hopfleet.lab.emulator.drawing import Drawing
-from hopfleet.maps.manifest import read_manifest
+from hopfleet.maps.manifest import Estimate, Interval, Missing, read_manifest
 from hopfleet.maps.reader import Map
 from hopfleet.maps.succession import lacking
 from tests.shard.test_absences import cut_off
@@ -86,4 +86,12 @@ def test_half_of_them_will_do(last, tmp_path, monkeypatch):
 def test_targets_count_unless_the_operator_took_them_out(last, traced, reason, is_held):
     missing = structs.replace(last.manifest.missing, targets={reason: 16 - traced})
     made = structs.replace(last.manifest, traced=traced, missing=missing)
+    assert bool(lacking(made, last.job, Map(last.map_dir))) == is_held
+
+
+@pytest.mark.parametrize(("accuracy", "is_held"), [(0.4, True), (0.6, False)])
+def test_vantages_that_lost_paths_count_if_most_paths_are_gone(last, accuracy, is_held):
+    missing = Missing(vantages=dict.fromkeys(["v001", "v002", "v003"], "lost_paths"))
+    estimate = Estimate(100, Interval(accuracy, 0, 1), None)
+    made = structs.replace(last.manifest, missing=missing, estimate=estimate)
     assert bool(lacking(made, last.job, Map(last.map_dir))) == is_held

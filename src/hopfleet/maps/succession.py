@@ -19,13 +19,21 @@ def lacking(made: Manifest, job: Job, last: Map) -> str | None:
     faults, version = made.missing.vantages, last.manifest.version
     names = [job.vantages[n].name for n in vantages_of(last, job)]
     names = [name for name in names if last.manifest.missing.vantages.get(name) != "no_path"]
-    lost = [name for name in names if faults.get(name, "lost_paths") != "lost_paths"]
+    # `lost_paths` may mean a few or nearly all. The map's own sample tells which.
+    is_gutted = 2 * _accuracy(made) < _accuracy(last.manifest)
+    lost = [
+        name for name in names if name in faults and (is_gutted or faults[name] != "lost_paths")
+    ]
     if 2 * len(lost) > len(names):
         return f"{len(lost):,} of map {version}'s {len(names):,} vantages, such as {lost[0]}"
     untried = _untried(made) - _untried(last.manifest)
     if untried > made.traced and 2 * made.traced < last.manifest.traced:
         return f"most of map {version}'s targets: it traced {made.traced:,} of {made.targets:,}"
     return None
+
+
+def _accuracy(manifest: Manifest) -> float:
+    return manifest.estimate.path_accuracy.value if manifest.estimate else 0.0
 
 
 def _untried(manifest: Manifest) -> int:
