@@ -89,6 +89,9 @@ class TimedProber:
     def heat(self, address):
         return self._load_s[address] / self._hottest_s
 
+    def intake(self, vantage):
+        return None
+
     def learned_rate(self, address, kind=None):
         return None
 

@@ -27,6 +27,9 @@ class InstantProber:
         self.addresses = AddressIds()
         self._answer, self._waiting = answer, []
 
+    def intake(self, vantage):
+        return None
+
     def learned_rate(self, at, kind=None):
         return None
 

@@ -90,9 +90,12 @@ class Backoff:
         self._grace_s = self._period_s if self._shut_s else 0.0
         replies_at = sample.probes["at"][~sample.missed]
         sustained = _sustained_rate(replies_at, at[-1], 2 * self._grace_s or MEAN_S)
-        rate = max(_answered_rate(at, missed), _refill_rate(at, missed), sustained, LEAST_RATE)
-        self.rate = float(f"{rate:.2g}")
-        self._halvings, self._began = 0, now
+        rate = max(_answered_rate(at, missed), _refill_rate(at, missed), sustained)
+        self._halvings = 0
+        self.restart(now, rate)
+
+    def restart(self, now: float, rate: float) -> None:
+        self._began, self.rate = now, max(float(f"{rate:.2g}"), LEAST_RATE)
 
     def verdict(self, sample: Sample, now: float) -> Verdict:
         at, first = sample.probes["at"], self._began + LEASED_S
@@ -114,7 +117,7 @@ class Backoff:
             if BETTER * missed > self.odds * answered or self._halvings == MOST_HALVINGS:
                 self.lost = min(missed / max(answered, 1), self.odds)
                 return Verdict.FUTILE
-            self.rate, self._began = max(self.rate / 2, LEAST_RATE), now
+            self.restart(now, self.rate / 2)
             self._halvings += 1
         is_over = now > self._began + 2 * self._period_s + PATIENCE_S
         return Verdict.UNTRIED if is_over else Verdict.OPEN

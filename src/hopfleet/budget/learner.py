@@ -10,12 +10,13 @@ from hopfleet.budget._calendar import Account, Interface
 from hopfleet.budget.limits import MOST_PATIENCE, Limit, Limits, bucket
 from hopfleet.budget.misses import Misses
 from hopfleet.budget.policers import Policers
+from hopfleet.budget.pools import Pools
 from hopfleet.budget.routers import PUSHED_REPLIES, Router, Routers
 from hopfleet.budget.throttles import Throttle, Throttles
 from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.bookings import Miss
+from hopfleet.core.findings import SHARED_LIMIT, LimitRow
 from hopfleet.core.findings import LimitKind as Kind
-from hopfleet.core.findings import LimitRow
 
 FITTED_REPLIES = 512  # of a router, by which its misses are judged
 REST_S, FIRST_REST = 1.0, 8  # after so many misses; each further rest takes twice as many
@@ -40,6 +41,7 @@ class Learner:
         self.changed: list[LimitRow] = []  # for the shards
         self._routers, self._log, self._misses = routers, replies_of, Misses()
         self._throttles = Throttles(routers, self._misses, replies_of)
+        self._pools = Pools(routers, self._throttles, replies_of, self.changed)
         self.policers = Policers(routers, vantages, self._misses, replies_of)
         self.policers.on_suspected, self.policers.on_proved = self._acquit, self._revoke
         self._limits: dict[Address, Limits] = {}
@@ -56,8 +58,10 @@ class Learner:
     def restore(self, rows: Iterable[LimitRow]) -> None:
         """Limits that were learned before. The last row of an address and kind stands. Each
         restoring brings its trial nearer, or one that holds up few probes would never get any."""
-        for (address, kind), (rate, patience) in {row[:2]: row[2:] for row in rows}.items():
-            if rate is not None:
+        standing = {row[:2]: row for row in rows}.values()
+        self._pools.restore(row for row in standing if row[1] == SHARED_LIMIT)
+        for address, kind, rate, patience in standing:
+            if rate is not None and kind != SHARED_LIMIT:
                 self._tell(address, Kind(kind), Limit(rate, patience))
                 limits = self._limits.setdefault(address, Limits(address))
                 limits.hold(Kind(kind), Limit(rate, max(patience // 2, RESTORED_PATIENCE)))
@@ -87,6 +91,7 @@ class Learner:
     def take_misses(self, misses: list[Miss]) -> None:
         due = {self._router(self._again.pop()): None} if self._again else {}
         self.policers.tick()
+        self._pools.tick(lambda: bool(self._commonest(Kind.TOTAL)))
         for throttle in self._throttles.cured():
             self._keep(throttle)
         for miss in filter(self.policers.take, misses):
@@ -94,6 +99,7 @@ class Learner:
             if self._routers.is_wary and 0 < router.pushed < PUSHED_REPLIES:
                 router.pushed = max(router.pushed - SETBACK, 0)
                 self._routers.review(router)
+            self._pools.take(miss)
             if self._misses.add(miss):
                 due[router] = None
         for router in due:
@@ -161,9 +167,17 @@ class Learner:
 
     def _throttle(self, router: Router) -> bool:
         """Whether a test begins."""
-        if throttle := self._throttles.due(self._worst(router.addresses)):
-            if held := router.limits and router.limits.rates.get(throttle.kind):
-                throttle.backoff.rate = min(throttle.backoff.rate, held / 2)
+        if not self._routers.pools.keys().isdisjoint(router.addresses):
+            return False
+        is_part = bool(router.limits or (router.whole.hosted and self._commonest(Kind.TOTAL)))
+        if throttle := self._throttles.due(self._worst(router.addresses), is_part):
+            # A piece has answered only its part of a limit, so what is known goes first.
+            test, rates = throttle.backoff, router.limits.rates if router.limits else {}
+            common = self._commonest(throttle.kind) or 0
+            held = rates.get(throttle.kind) or rates.get(Kind.TOTAL, 0) * (
+                throttle.kind is Kind.SOURCE
+            )
+            test.restart(self._routers.now, held / 2 or max(test.rate, common / 2))
             self._throttles.begin(throttle)
         return bool(throttle)
 
@@ -186,6 +200,7 @@ class Learner:
 
     def _acquit(self, vantage: int) -> None:
         self._throttles.cancel(vantage)
+        self._pools.cancel(vantage)
         self._misses.acquit(vantage, self.policers.missed_at(vantage))
 
     def _revoke(self, _: int) -> None:
@@ -199,17 +214,21 @@ class Learner:
     def _as_others(self, router: Router) -> dict[Kind, float]:
         """The commonest limit, where limits are common, for one that goes on missing without it.
         While its other pieces drain the bucket, none explains its own misses."""
-        counts = self._common.most_common()
-        common = [rate for (kind, rate), n in counts if n > 1 and kind is Kind.TOTAL]
+        common = self._commonest(Kind.TOTAL)
         rate = router.limits.rates.get(Kind.TOTAL, np.inf) if router.limits else np.inf
-        if router.name or not (self._routers.is_wary and common) or rate <= common[0]:
+        if router.name or not common or rate <= common:
             return {}
         missed = sorted(at for _, at, _, _, is_sure in self._misses.of(router.addresses) if is_sure)
         if len(missed) < UNEXPLAINED:
             return {}
         answered = np.count_nonzero(self._replies_of(router.addresses)["at"] > missed[-UNEXPLAINED])
-        usual = {Kind.TOTAL: common[0]}
+        usual = {Kind.TOTAL: common}
         return {} if answered > 2 * UNEXPLAINED or self._outrun(router.addresses, usual) else usual
+
+    def _commonest(self, kind: Kind) -> float | None:
+        """The rate of such limits, where limits are common."""
+        counts = self._common.most_common() if self._routers.is_wary else ()
+        return next((rate for (its, rate), n in counts if n > 1 and its is kind), None)
 
     def _rest(self, router: Router) -> None:
         """Leave it alone for a moment: a bucket that is never full again looks like loss."""
@@ -292,11 +311,19 @@ class Learner:
                 own[0].absorb(other)
                 other.lift(Kind)
                 self._publish(other)
+            if (own and len(own[0].held) < len(router.addresses)) or own[1:]:
+                self._round_up(own[0])
             if own:
                 self._extend(router, own[0])
             elif router.limits:
                 router.limits = None
                 self._routers.review(router)
+
+    def _round_up(self, limits: Limits) -> None:
+        """A piece saw only its part of the router's rate. Drops will correct a limit too lax."""
+        total, common = limits.standing.get(Kind.TOTAL), self._commonest(Kind.TOTAL) or 0
+        if total and limits.witnesses and common / 2 <= total.rate < common:
+            limits.hold(Kind.TOTAL, total._replace(rate=common))
 
     def _extend(self, router: Router, limits: Limits) -> None:
         """Interfaces that have outrun all the limits are another router's, whatever ties them."""

@@ -8,6 +8,7 @@ prove nothing. So its members still share the slots of their vicinity, as far as
 import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Hashable, Iterable, Mapping
+from dataclasses import dataclass
 from operator import attrgetter
 
 from hopfleet.aliases.hosts import LOCATED_REPLIES, Standing
@@ -92,6 +93,15 @@ class Router(Account):
         return self.source_pace if self.source_pace and kind is not Kind.TOTAL else self.pace
 
 
+@dataclass(eq=False)
+class Pool:
+    """See `pools`."""
+
+    head: Address
+    rate: float
+    number: int
+
+
 class Family(Account):
     __slots__ = ("head", "size")
     head: Interface  # stands for all in the streams' samples, which it takes along if it leaves
@@ -116,6 +126,7 @@ class Routers(dict[Address, Interface]):
         self._listed: dict[Address, Address] = {}
         self._budgets: dict[Address, Budget] = {}  # as listed, by identity
         self._aliases: dict[Address, Address] = {}  # as the last map confirms them
+        self.pools: dict[Address, Pool] = {}
         self._apart: set[Address] = set()
         self._tied_to: dict[Address, Address] = {}  # each one's identity by the evidence
         self._other_side: dict[Address, Address] = {}  # of each such identity that is divided
@@ -230,6 +241,14 @@ class Routers(dict[Address, Interface]):
         pieces = [self[identity].router for identity in hosts]
         self._hosts |= hosts
         self._regroup(pieces)
+
+    def pool(self, pools: Mapping[Address, Pool | None]) -> None:
+        """Those of one pool are one family, with its rate."""
+        for address, pool in pools.items():
+            self.pools.pop(address, None)
+            if pool:
+                self.pools[address] = pool
+        self._regroup([self[address].router for address in pools])
 
     def admit(self, standings: Mapping[Address, Standing]) -> None:
         changed = []
@@ -417,7 +436,8 @@ class Routers(dict[Address, Interface]):
             piece.hosted, piece.hosted_by = (), None
         for piece in pieces:
             host = None if piece.name else self._hosts.get(piece.identity)
-            ties = host, *map(self._aliases.get, piece.addresses)
+            pools = () if piece.name else self._pools_of([piece])
+            ties = host, *map(self._aliases.get, piece.addresses), *(it.head for it in pools)
             for address in filter(None, dict.fromkeys(ties)) if piece.addresses else ():
                 self._unite(piece.whole, self[address].router.whole)
         taken: set[Account] = set()
@@ -472,10 +492,20 @@ class Routers(dict[Address, Interface]):
         elif not hasattr(family, "head") or family.head.router not in unlisted:
             family.head = max(unlisted, key=attrgetter("replies")).interface
         taken.add(family)
-        self.set_pace(whole.family, pace(least(whole.pace.budget, self.usual.budget), self._share))
+        budget = least(whole.pace.budget, self.usual.budget)
+        self.set_pace(family, pace(budget, self._share))
         lodgers = 0 if whole.name else sum([piece.standing.is_lodger for piece in whole.hosted])
         family.slot_s /= max(lodgers / LODGERS_PER_SHARE, 1)
         family.unnamed = min((len(whole.hosted) - lodgers) / NAMED_PIECES, MOST_UNNAMED)
+        if pools := self._pools_of(unlisted):  # its rate was tested, whatever footprints lack
+            rate = min(pool.rate for pool in pools)
+            most = budget if whole.name else Budget(max(rate, budget.rate), budget.burst)
+            self.set_pace(family, self.learned(rate, pace(most, self._share)))
+            family.unnamed = 0
+
+    def _pools_of(self, routers: list[Router]) -> list[Pool]:
+        addresses = (each for router in routers for each in router.addresses) if self.pools else ()
+        return [self.pools[each] for each in addresses if each in self.pools]
 
     def _share_accounts(self, router: Router) -> None:
         whole, was_new = router.whole, hasattr(router, "block") and not hasattr(router, "family")

@@ -1,7 +1,7 @@
 """Routers under a `Backoff`, whose misses no replay has explained."""
 
 from collections import Counter, deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from statistics import median
 
@@ -18,6 +18,7 @@ from hopfleet.core.findings import LimitKind as Kind
 SAMPLED_REPLIES = 2_048
 LEAST_SURE = 6
 MOST = 0.9  # of the misses, which make a limit one for that vantage or for Unreachables
+PIECES_PART = 1.0  # misses for each reply
 LOOK_S = 1.0
 FIRST_TESTS, RECENT_TESTS = 2, 15
 LOSS_MARGIN, MOST_LOST = 1.6, 1.0
@@ -30,7 +31,6 @@ class Throttle:
     kind: Kind
     backoff: Backoff
     part: float  # of the probes at its gate, which the limit counts
-    is_pool: bool = False  # they may be one router with the configured budget
     gate: Account = field(default_factory=Account)
     held: list[Router] = field(default_factory=list)
 
@@ -52,12 +52,13 @@ class Throttles:
         self._tested_at: dict[Address, float] = {}
         self._look_at = -np.inf
 
-    def due(self, addresses: list[Address]) -> Throttle | None:
-        """The test that their misses call for."""
+    def due(self, addresses: list[Address], is_part: bool) -> Throttle | None:
+        """The test that their misses call for. `is_part` if some limit is known there, or if they
+        may be a piece: a test would take the rest of a router's drops for a far lower limit."""
         excess = EXCESS * FUTILE_GROWTH ** max(self._futile[each] for each in addresses)
         if self._misses.lately(addresses) < excess or self._misses.sure(addresses) < LEAST_SURE:
             return None
-        sample = self._sample(addresses)
+        sample = self.sample(addresses)
         since = max(self._tested_at.get(each, -np.inf) for each in addresses)
         probes, missed = sample.only(is_new := sample.probes["at"] > since)
         if not missed.any():
@@ -69,7 +70,8 @@ class Throttles:
             Kind.TOTAL: np.ones_like(refused),
         }
         kind, scope = next(it for it in scopes.items() if it[1][is_new][missed].mean() >= MOST)
-        if not (trouble := sample.only(scope & is_new).trouble(excess, self._usual(addresses))):
+        usual = max(self.usual(addresses), is_part * PIECES_PART)
+        if not (trouble := sample.only(scope & is_new).trouble(excess, usual)):
             return None
         backoff = Backoff(sample.only(scope), trouble, self._routers.now)
         meanwhile = scope[sample.probes["at"] >= trouble.probes["at"][0]]
@@ -85,21 +87,29 @@ class Throttles:
             return
         self._look_at = now + LOOK_S
         for throttle in [*self._open]:
-            sample = self._sample(throttle.addresses)
+            sample = self.sample(throttle.addresses)
             if throttle.kind is Kind.UNREACHABLES:
                 sample = sample.only(sample.probes["refused"] != 0)
             if (verdict := throttle.backoff.verdict(sample, now)) is Verdict.OPEN:
-                is_usual = throttle.backoff.odds < self._usual(throttle.addresses)
+                is_usual = throttle.backoff.odds < self.usual(throttle.addresses)
                 (self.end if is_usual else self._hold)(throttle)
                 continue
             self.end(throttle)
-            if verdict is not Verdict.UNTRIED:
-                self._losses.append(throttle.backoff.lost)
             if verdict is Verdict.CURED:
+                self._losses.append(0)
                 yield throttle
             else:
-                self._futile.update(throttle.addresses)
-                self._lost |= dict.fromkeys(throttle.addresses, throttle.backoff.lost)
+                self.fail(throttle.addresses, throttle.backoff)
+
+    def fail(self, addresses: list[Address], test: Backoff) -> None:
+        self._futile.update(addresses)
+        if test.lost:
+            self._losses.append(test.lost)
+            self._lost |= dict.fromkeys(addresses, test.lost)
+
+    def untested(self, suspects: dict[Address, float]) -> dict[Address, float]:
+        """Without those whose misses two tests have not ended."""
+        return {each: at for each, at in suspects.items() if self._futile[each] < 2}
 
     def end(self, throttle: Throttle) -> None:
         self._open.remove(throttle)
@@ -111,10 +121,29 @@ class Throttles:
         for throttle in [it for it in self._open if vantage in it.backoff.vantages]:
             self.end(throttle)
 
-    def _usual(self, addresses: list[Address]) -> float:
+    def spare(self, addresses: Container[Address]) -> None:
+        """They are tested together."""
+        for throttle in [it for it in self._open if it.addresses[0] in addresses]:
+            self.end(throttle)
+
+    def usual(self, addresses: list[Address]) -> float:
         """The misses for each reply that loss explains, there or in most places."""
-        there = min(max(self._lost.get(each, 0) for each in addresses), MOST_LOST)
+        there = min(max([self._lost.get(each, 0) for each in addresses], default=0), MOST_LOST)
         return max(LOSS_MARGIN * max(there, min(median(self._losses), MOST_LOST / 2)), USUAL_PART)
+
+    def sample(self, addresses: list[Address], since: Mapping[Address, float] = {}) -> Sample:
+        """As far back as both their replies and their misses are known."""
+        replies, misses, known_since = [], [], -np.inf
+        for address in addresses:
+            answered = np.frombuffer(self._log(self._routers[address], SAMPLED_REPLIES), PROBE)
+            missed, forgotten_at = self._misses.recent([address])
+            if len(answered) == SAMPLED_REPLIES:
+                forgotten_at = max(forgotten_at, answered["at"].min())
+            known_since, first = max(known_since, forgotten_at), since.get(address, -np.inf)
+            replies.append(answered[answered["at"] > first])
+            misses.append(missed[missed["at"] > first])
+        sample = Sample.of(np.concatenate(replies), np.concatenate(misses))
+        return sample.only((sample.probes["at"] > known_since) & (np.cumsum(~sample.missed) > 0))
 
     def _hold(self, throttle: Throttle) -> None:
         """Identities change, and so may the rate."""
@@ -135,12 +164,3 @@ class Throttles:
                 del self.of[router]
                 router.is_throttled = False
                 self._routers.review(router)
-
-    def _sample(self, addresses: list[Address]) -> Sample:
-        """As far back as both its replies and its misses are known."""
-        logs = [self._log(self._routers[each], SAMPLED_REPLIES) for each in addresses]
-        parts = [np.frombuffer(each, PROBE) for each in logs]
-        replies, (misses, since) = np.concatenate(parts), self._misses.recent(addresses)
-        cut = [part["at"].min() for part in parts if len(part) == SAMPLED_REPLIES]
-        since = max([since, *cut, replies["at"].min(initial=np.inf) - 0.001])
-        return Sample.of(replies[replies["at"] > since], misses[misses["at"] > since])

@@ -57,6 +57,8 @@ class LimitKind(IntEnum):
     UNREACHABLES = 2
 
 
+# Further rows hold the addresses that share one account, whose number stands for their patience.
+SHARED_LIMIT = 3
 LimitRow: TypeAlias = tuple[bytes, int, float | None, int]
 
 

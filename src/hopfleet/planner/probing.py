@@ -142,6 +142,9 @@ class Prober(Protocol):
     def learned_rate(self, address: Address, kind: LimitKind | None = None) -> float | None:
         """Of a router that has turned out to be tighter than configured: its lowest, by default."""
 
+    def intake(self, vantage: int) -> float | None:
+        """The replies a second that get in there, if it has turned out to have a policer."""
+
     def heat(self, address: Address) -> float:
         """That, as a share of the hottest router's."""
 

@@ -56,7 +56,7 @@ class Dispatcher:
         self.now, self.lessor, self.tasks = now, lessor, Tasks()
         self.booker, self.gauges = Booker(index, lessor.epoch), Gauges(len(job.vantages))
         self.heat, self.load_s, self.note = self.gauges.heat, self.gauges.load_s, notebook.note
-        self.learned_rate = self.gauges.learned_rate
+        self.learned_rate, self.intake = self.gauges.learned_rate, self.gauges.intakes.get
         self.subscribe, self.addresses = notebook.subscribe, AddressIds()
         self.replay: Replay | None = None
         self.sent = 0

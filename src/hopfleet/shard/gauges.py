@@ -32,6 +32,7 @@ class Gauges:
         self._limits: dict[Address, dict[int, float | None]] = {}  # learned ones, by kind
         self._learned: dict[Address, dict[int, float]] = {}  # those that stand, by identity
         self._for_each: dict[Address, dict[int, float]] = {}  # those listed for each source
+        self.intakes: dict[int, float] = {}  # of the vantages with a policer
         self.has_dear_refusers = False  # with a limit for Unreachables
         self.hottest_s = SHORTEST_ROUND_S
         self.replies: defaultdict[Address, int] = defaultdict(int)

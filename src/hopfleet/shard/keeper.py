@@ -141,6 +141,7 @@ class Keeper:
             hosts=[] if report.shard else self._hosts[had.hosts :],
             loads=None if report.shard else self._meter.hottest(now),
             troubles=self.calendar.learner.policers.troubles,
+            intakes=self.calendar.learner.policers.rates,
             current=cursor == len(self._history) + len(self._news)
             and len(sightings) < MOST_SIGHTINGS,
             all_traced=len(self._traced) == self._job.settings.shards,

@@ -77,6 +77,7 @@ class Liaison:
         for vantage in self._troubles.keys() | advice.troubles.keys():
             prober.attendance.flag(vantage, "misses", advice.troubles.get(vantage))
         self._troubles = advice.troubles
+        gauges.intakes |= advice.intakes
         for router, vantage in gauges.missed:
             if vantage not in self._troubles:
                 prober.note("missed", router, vantage)

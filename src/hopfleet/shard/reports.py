@@ -51,6 +51,7 @@ class Advice(msgspec.Struct, kw_only=True):
     hosts: list[tuple[Address, Address]] = []  # for shard 0 to save
     loads: list[RouterLoad] | None = None  # of the hottest routers, for shard 0 to show
     troubles: dict[int, str] = {}  # vantages whose misses are their own, and why
+    intakes: dict[int, float] = {}  # those with a policer, and its rate
     current: bool = False  # no more news is waiting
     all_traced: bool = False
 

@@ -180,6 +180,7 @@ class Proving:
         self._failures: Counter[Pair] = Counter()
         self._light: dict[Pair, _Sighting] = {}  # this shard's, proven while they were not suspect
         self._light_at: dict[Address, list[Pair]] = {}
+        self._dropped: dict[Pair, tuple[_Sighting, tuple[float, ...]]] = {}  # see `finish`
         self._reviews = Group(prober.tasks)
 
     async def prove(
@@ -290,7 +291,12 @@ class Proving:
         return other
 
     async def finish(self) -> None:
-        """Wait for the proofs that new suspicions have reopened."""
+        """Wait for the proofs that new suspicions have reopened. Those that lost replies get a
+        second try if the fleet has since been slowed for one of their ends or their vantage."""
+        for pair, (sighting, rates) in [*self._dropped.items()]:
+            if pair not in self.proven and self._rates(pair, sighting) not in (rates, ()):
+                del self._dropped[pair]
+                self._reviews.start(self._retry(pair, sighting))
         await self._reviews.finish()
 
     def is_lossy(self, vantage: int) -> bool:
@@ -341,7 +347,10 @@ class Proving:
             # Where `far` answered for routers that forward expired packets, nothing can be heard.
             hidden = sum(_is_early(flow.results.get(hop), pair[1]) for hop in between)
             sighting = _Sighting(replace(flow, results={}), near_hop, between[: pair[2] - hidden])
+            rates = self._rates(pair, sighting)
             holds = await self._settle(pair, sighting, flow.results)
+            if not holds and pair not in self.doubted:
+                self._dropped[pair] = sighting, rates
         elif router_of(flow.results.get(far_hop + 1)) == pair[1]:
             await self.prove(flow, near_hop, far_hop + 1)
         if not holds:
@@ -360,6 +369,17 @@ class Proving:
             if not await self._prober.probe(flow, hop + 1, [(address, 0.9)], ("prove", "expired")):
                 return False
         return router_of(flow.results[hop + 1]) != address
+
+    def _rates(self, pair: Pair, sighting: _Sighting) -> tuple[float, ...]:
+        """The learned limits that bear on it."""
+        rates = (
+            *map(self._prober.learned_rate, pair[:2]),
+            self._prober.intake(sighting.flow.vantage),
+        )
+        return tuple(filter(None, rates))
+
+    async def _retry(self, pair: Pair, sighting: _Sighting) -> None:
+        await self._settle(pair, sighting, {})
 
     def _is_suspect(self, pair: Pair) -> bool:
         near, far, _ = pair

@@ -1,0 +1,59 @@
+"""A router that passes for many is held to one account once its pieces lose replies together."""
+
+from dataclasses import replace
+
+import pytest
+from msgspec import structs
+
+from hopfleet.core.findings import SHARED_LIMIT
+from hopfleet.core.job import Settings
+from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.lab.emulator.tables import Fate, Fragments, PortReply
+from hopfleet.lab.simulator import simulate
+from hopfleet.maps.limits import read_limits
+from tests.budget.test_guesses import all_fast, keeper_of_a_large_network
+from tests.budget.test_hubs import scattered
+from tests.budget.test_overruns import tally
+from tests.budget.test_vicinities import hub
+
+
+def behind_chains():
+    drawing = Drawing(12, seed=1)
+    for site in range(80):
+        chain = " ".join(["core", *(f"c#x{hop}" for hop in range(1 + site % 5)), "hub"])
+        drawing.sites(chain, targets=25, fates=[Fate.DARK, Fate.UNREACHABLE, Fate.LOOP])
+    all_fast(drawing).set("hub", inventory=False, rate=100, burst=10, fragments=Fragments.NONE)
+    return drawing, (network := scattered(drawing.network())), network.job()
+
+
+def tight_and_half_listed():
+    network = scattered(
+        (drawing := hub(rate=20, echoes=False, port_reply=PortReply.NONE)).network()
+    )
+    inventory = tuple(
+        structs.replace(it, addresses=it.addresses[:1]) if it.budget.rate == 20 else it
+        for it in network.job().inventory
+    )
+    return drawing, network, replace(network.job(), inventory=inventory)
+
+
+@pytest.mark.parametrize("draw", [behind_chains, tight_and_half_listed])
+def test_its_drops_end_and_the_next_round_spares_it(tmp_path, draw):
+    drawing, network, job = draw()
+    job, options = (
+        replace(job, settings=Settings(seed=1)),
+        {"make_keeper": keeper_of_a_large_network},
+    )
+    first = simulate(network, job, tmp_path / "first", limit_s=75, **options)
+    overruns_s = first.counters.overrun_times["at_s"] - first.counters.began_s
+    assert (overruns_s > 45).sum() < 0.1 * len(overruns_s)  # pieces that it has yet to find
+    shared = [row[0] for row in read_limits(first.map_dir) if row[1] == SHARED_LIMIT]
+    assert {network.router_of(each) for each in shared} == set(drawing.routers("hub"))
+    second = simulate(network, job, tmp_path / "second", first.map_dir, limit_s=30, **options)
+    asked = tally(drawing, second, "hub")
+    assert asked["requests"] > 100 and asked["drops"] <= 0.01 * asked["requests"]
+
+
+def test_loss_pools_nothing(tmp_path):
+    network = Drawing(4, loss=0.15).sites("core agg# edge#", 30, targets=3).network()
+    assert not read_limits(simulate(network, network.job(), tmp_path, limit_s=120).map_dir)
