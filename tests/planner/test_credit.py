@@ -6,7 +6,7 @@ from itertools import count
 import pyarrow.compute as pc
 import pytest
 
-from hopfleet.core.job import Budget, Settings
+from hopfleet.aliases.speedtrap import Speedtrap
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Fragments, Hashed
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
@@ -95,13 +95,18 @@ def test_one_end_is_not_sought_for_ever(tmp_path, monkeypatch):
     assert result.run.round_s < 1.3 * credit.WAITS_S
 
 
-def test_a_slow_router_delays_its_aliases_and_cancels_none(tmp_path):
-    drawing = Drawing(6).sites("core edge", 1, 1, [Fate.ANSWERS])
-    drawing.set("core", rate=2, burst=2, echoes=True, fragments=Fragments.SHARED_COUNTER)
-    network = drawing.network()
-    job = network.job(settings=Settings(budget=Budget(2, 2)))
-    score = Round(network, job, tmp_path, limit_s=3600).check_promises().score
-    assert score.aliases.recall_with_signal.share == 1 and score.aliases.precision.whole
+def test_alias_probes_that_outlast_the_plans_are_not_cancelled(tmp_path, monkeypatch):
+    classify = Speedtrap.classify
+
+    async def late(speedtrap, address):
+        await speedtrap._prober.sleep(150)
+        return await classify(speedtrap, address)
+
+    monkeypatch.setattr(Speedtrap, "classify", late)
+    drawing = Drawing(4).sites("core edge", 1, 1, [Fate.ANSWERS])
+    drawing.set("core", echoes=True, fragments=Fragments.SHARED_COUNTER)
+    aliases = play(drawing, tmp_path).score.aliases
+    assert aliases.recall_with_signal.share == 1 and aliases.precision.whole
 
 
 def differ(monkeypatch):
@@ -123,7 +128,9 @@ def test_an_alarm_that_outlasts_the_repairs_is_published(tmp_path, monkeypatch):
 
 
 def test_a_per_packet_balancer_raises_none(tmp_path, monkeypatch):
+    """Not even one that the census has yet to notice."""
     differ(monkeypatch)
+    monkeypatch.setattr(View, "is_random", False)
     drawing = Drawing(2).link("core a edge").link("core b edge").sites("edge", 1, 1, [Fate.DARK])
     result = play(drawing.set("core", hashed=Hashed.PACKET), tmp_path)
     assert (restarts(result), result.score.targets.last_hops.share) == (0, 1)

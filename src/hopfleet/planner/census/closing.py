@@ -8,6 +8,7 @@ loops do, so a few speak for all that end alike, unless one of those has changed
 from functools import partial
 
 import numpy as np
+import pyarrow.compute as pc
 
 from hopfleet.core.findings import Ending, Findings, Purpose
 from hopfleet.core.probes import Method, Outcome, Result
@@ -24,7 +25,7 @@ LOOKS, APART_S = 5, 8.0  # at a few of those that end alike, so that a route tha
 
 
 class Closing:
-    """It follows the saved `repeats`, so a successor takes these looks too."""
+    """It follows the saved `repeats`, so a successor takes the looks that are left."""
 
     def __init__(self, context: Context, saved: Findings) -> None:
         self._context, self._prober = context, context.prober
@@ -35,6 +36,7 @@ class Closing:
         self._kind = np.zeros(count, np.uint64)  # equal for those that end alike
         self._responder = np.zeros(count, np.int32)
         self._window = Turnstile(self._prober.tasks, constants.BULK_WINDOW)
+        self._closed = set(pc.list_flatten(saved["searched"]["keys"]).to_pylist())
         self.read(saved)
 
     def read(self, batch: Findings) -> None:
@@ -62,6 +64,9 @@ class Closing:
 
     async def _close(self, alike: Array) -> None:
         """They come in the order in which they were found."""
+        key = hash((self._kind.item(alike[0]), len(alike), self._since.item(alike[-1])))
+        if key in self._closed:
+            return
         prober, onward, ends = self._prober, list[Result](), self._context.ends
         began, due = prober.now, outages.closing(self._since.item(alike[-1]))
         few = alike[np.linspace(0, len(alike) - 1, LOOKS).round().astype(int)].tolist()
@@ -75,6 +80,7 @@ class Closing:
             rest = alike[alike != prefix].tolist()
             look = partial(self._look, hops=constants.SHORT_LOOK if onward else 1, onward=onward)
             await prober.tasks.each(rest, look, min(len(rest), constants.WIDEST_WINDOW))
+        prober.note("searched", [key])
 
     async def _look(self, prefix: int, hops: int, onward: list[Result]) -> None:
         """So many `hops` past its end. `onward` has what has changed for those that end alike."""
