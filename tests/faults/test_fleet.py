@@ -102,7 +102,9 @@ class Fleet:
             self.readers.wait_for(self.out)
         targets, readings = self.directory / "targets.csv", list(self.readers.readings)
         verdicts = check(
-            Evidence(targets, self.receipts, self.out, self.counters, readings, self.maps)
+            Evidence(
+                targets, self.receipts, self.out, self.counters, readings, self.maps, self.network
+            )
         )
         self.maps.append(self.out)
         self.emulator.reset()

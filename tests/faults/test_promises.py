@@ -94,6 +94,8 @@ def test_missing_evidence_proves_nothing(evidence):
         (lambda row: [row | {"status": "unfinished", "reason": "no_reply"}], {OVERLOAD}),
         (lambda row: [row | {"status": "unfinished", "reason": "no_vantage"}], {OVERLOAD}),
         (lambda row: [row | {"status": "unfinished", "reason": "inconclusive"}], {OVERLOAD}),
+        (lambda row: [row | {"status": "unfinished", "reason": "unstable"}], {OVERLOAD}),
+        (lambda row: [row | {"status": "unfinished", "reason": "ambiguous"}], {OVERLOAD}),
         (lambda row: [row | {"status": "unfinished", "reason": "hop_limit"}], set()),
     ],
 )

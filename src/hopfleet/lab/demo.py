@@ -108,7 +108,7 @@ def run_demo(
                 round_s=round_s,
                 loads=[*run.loads.values()],
             )
-            verdicts = run.verdicts(counters, maps) if scenario.fault_every_s else []
+            verdicts = run.verdicts(network, counters, maps) if scenario.fault_every_s else []
             broken = [each.promise for each in verdicts if not each.kept]
             yield Outcome(
                 version=version,
@@ -166,9 +166,13 @@ class _Run:
                     self._readers.wait_for(self.out)
             return round_s
 
-    def verdicts(self, counters: Counters, earlier_maps: list[Path]) -> list[Verdict]:
+    def verdicts(
+        self, network: Network, counters: Counters, earlier_maps: list[Path]
+    ) -> list[Verdict]:
         targets, readings = self._directory / "targets.csv", self._readers.readings
-        return check(Evidence(targets, self._receipts, self.out, counters, readings, earlier_maps))
+        return check(
+            Evidence(targets, self._receipts, self.out, counters, readings, earlier_maps, network)
+        )
 
     def _command(self) -> list[str]:
         scenario = self._scenario

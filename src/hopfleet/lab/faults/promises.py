@@ -18,12 +18,14 @@ import pyarrow.json
 import pyarrow.parquet as pq
 
 from hopfleet.core.addresses import parse
-from hopfleet.lab.emulator.buckets import Counters
+from hopfleet.lab.emulator import Counters, Network
+from hopfleet.lab.faults.excuses import Excuses
 from hopfleet.lab.faults.readers import Reading, was_downloaded
 
 MAX_EXAMPLES = 5
 
-# Why a target may stay unfinished however much time there is. Overload can cause all the others.
+# Why a target may stay unfinished however much time there is. Overload can cause all the others,
+# so `unstable` and `ambiguous` need a cause in the network.
 LASTING_REASONS = {"hop_limit", "blocked"}
 
 _RECEIPT = pa.schema(
@@ -56,6 +58,7 @@ class Evidence:
     counters: Counters
     readings: Sequence[Reading]  # these may begin in earlier rounds
     earlier_maps: Sequence[Path] = ()
+    network: Network | None = None  # without it, no target may be unstable or ambiguous
 
 
 class Verdict(msgspec.Struct, frozen=True):
@@ -157,11 +160,12 @@ def maps_are_whole_and_in_order(evidence: Evidence) -> Finding:
 def overload_only_delays(evidence: Evidence) -> Finding:
     """Work that had to wait for a budget was neither forced through nor given up."""
     _, overruns = budgets_hold(evidence)
-    given_up = [
-        f"{row['prefix']} was given up: {row['reason']}"
-        for row in _destinations(evidence.map)
-        if row["status"] != "traced" and row["reason"] not in LASTING_REASONS
-    ]
+    rows = _destinations(evidence.map)
+    rows = [k for k in rows if k["status"] != "traced" and k["reason"] not in LASTING_REASONS]
+    if rows and evidence.network:
+        excuses = Excuses(evidence.network, evidence.counters)
+        rows = [k for k in rows if not excuses.holds(k["prefix"], k["reason"], k["candidates"])]
+    given_up = [f"{row['prefix']} was given up: {row['reason']}" for row in rows]
     return int(evidence.counters.tallies["requests"].max(initial=0)), overruns + given_up
 
 
@@ -207,7 +211,7 @@ def _hops(map_dir: Path) -> duckdb.DuckDBPyConnection:
 
 
 def _destinations(map_dir: Path) -> list[dict[str, Any]]:
-    columns = ["prefix", "status", "reason", "last_hop", "vantage"]
+    columns = ["prefix", "status", "reason", "last_hop", "vantage", "candidates"]
     return list(pq.read_table(map_dir / "destinations.parquet", columns=columns).to_pylist())
 
 
