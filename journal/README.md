@@ -29,6 +29,7 @@ Each entry gives a problem, the options that were tried, and their figures at th
 - [The census without a chain of steps](census-without-a-chain.md)
 - [The census as arrays, for one reply a prefix](census-as-arrays.md)
 - [One reading of a trace's end, and what it rests on](ends.md)
+- [The builder has the last word on ends](the-last-word-on-ends.md)
 - [Loops are read once, and in waves](loops-in-waves.md)
 - [What the census spends, and its longest waits](what-the-census-spends.md)
 - [Rejected ideas](rejected/last-hops.md)

@@ -40,3 +40,11 @@ Fast counters that stand side by side where few others do are not asked at once,
 
 ## Test
 `test_counters_that_equal_budgets_drive_in_step_stay_apart` and `test_counters_too_fast_to_push_stay_apart`, in `tests/aliases/test_false_aliases.py`. Six of their seven cases failed before.
+
+## The saved ids
+Each fix above closed one way in which a test could pass by chance, and nothing could check an alias afterwards. Now every id is saved with the times between which it was given.
+After 120 s, or when the round has nothing else left, a tie's addresses are read again between two readings of its root. A second idle counter cannot fit between those without giving an id twice, and two clocks have drifted.
+The builder drops a whole set that has an id twice or out of order, since the ids do not say which tie is false. So a router that restarts loses its aliases for a round.
+
+A strict comparison of times missed a lead of 4 ids, because the next probe is asked for in the same tick in which a reply comes.
+`plain` 7101 had 838 routers before and 837 after. The tests are in `tests/aliases/test_retests.py`.

@@ -33,3 +33,5 @@ filter for each vantage gives the same packets.
 ## Cost
 
 Up to 32 short traces for each such router.
+
+Where no probe toward either end draws a reply, the target is now `ambiguous`: see [the last word on ends](../the-last-word-on-ends.md#stops).

@@ -47,12 +47,12 @@ def test_two_readings_are_both_named(tmp_path):
     columns = ["status", "last_hop", "basis", "candidates"]
     rows = pq.read_table(tmp_path / "destinations.parquet", columns=columns).to_pylist()
     assert [tuple(row.values()) for row in rows] == [
-        ("traced", ip(3), "likely", [ip(3), ip(4)]),
+        ("unfinished", None, "ambiguous", [ip(3), ip(4)]),
         ("unfinished", None, "ambiguous", [ip(5), ip(6)]),
         ("unfinished", None, None, []),
     ]
     *_, line, _ = render.detailed_route(detailed_route(map_, "v0", prefix(0)), False)
-    assert line.startswith("basis: likely") and line.endswith(f"{ip(3)} or {ip(4)}")
+    assert line.startswith("basis: ambiguous") and line.endswith(f"{ip(3)} or {ip(4)}")
     assert f"{ip(5)} or {ip(6)}" in "".join(render.unfinished(unfinished(map_)))
     assert f'"ambiguous","{ip(5)} {ip(6)}"' in b"".join(csv(map_, "destinations")).decode()
 

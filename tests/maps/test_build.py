@@ -162,7 +162,7 @@ def test_findings_come_back_for_a_warm_round(tmp_path):
     of_this_round = {"hops", "full_traces", "limits", "missed", "outdated", "afresh", "kept"}
     of_this_round |= {"glimpses", "lowering", "expiring", "forgone", "alone", "settled"}
     of_this_round |= {"few_witnesses", "repeats", "rerouted", "displaced", "crashes", "abandoned"}
-    of_this_round |= {"fragment_ids", "cutoffs", "late_refusals"}
+    of_this_round |= {"closed", "fragment_ids", "cutoffs", "late_refusals"}
     for_successors |= {"retraced", "rechecked", "backlogs", "silences", "gaps", "passed"}
     for_successors |= {"repairs"}
     for name in SCHEMAS.keys() - of_this_round - for_successors:

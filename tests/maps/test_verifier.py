@@ -3,7 +3,7 @@
 import pyarrow.parquet as pq
 import pytest
 
-from hopfleet.core.findings import Ending
+from hopfleet.core.findings import Ending, Signals
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import render
 from hopfleet.maps.explain import detailed_route
@@ -97,3 +97,14 @@ def test_a_reply_from_further_away_need_not_be_from_beyond(tmp_path, paths):
         sketch.probe(1, 0, path, flow=9, time=1.7e9)
     sketch.build(tmp_path)
     assert ends_of(tmp_path) == [(None, ip(3), [])]
+
+
+@pytest.mark.parametrize("alias", [None, 1, 2])
+def test_a_likely_loop_is_ambiguous_unless_aliases_show_its_way_back(tmp_path, alias):
+    sketch = Sketch(1)
+    sketch.route(0, 0, [1, 2, 3], time=1.7e9)
+    sketch.add("ends", 0, Ending.LOOP, 0, 0, 3, 3, Basis.LIKELY, 3, 4)
+    sketch.add("aliases", 4, Signals.COUNTER, alias)
+    sketch.build(tmp_path)
+    told, untold = (None, ip(3), []), ("ambiguous", None, [ip(3), ip(4)])
+    assert ends_of(tmp_path) == [told if alias == 2 else untold]

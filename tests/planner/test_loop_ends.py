@@ -175,3 +175,20 @@ def test_prefixes_in_one_loop_behind_per_packet_branches_share_the_ways_to_its_r
     count = Count(drawing.network())
     assert not count.wrong() and not count.unfinished()
     assert count.prober.kinds["loop"] < 100 * 20  # unshared, each takes about 170
+
+
+@pytest.mark.parametrize(("guard", "hiding"), [("core", SILENT), ("up#", EGRESS)])
+def test_no_guess_at_a_loop_is_published(tmp_path, guard, hiding):
+    drawing = Drawing().sites("core mid# agg# edge#", 40, targets=1, fates=[Fate.LOOP])
+    network = drawing.set("agg#", **hiding).set(guard, filters=Filter.GUARDS).network()
+    result = Round(network, network.job(), tmp_path, drawing.names)
+    assert result.score.targets.false_last_hops == 0
+    for n, row in enumerate(result.rows("destinations")):
+        named = map(result.name, row["candidates"] or [row["last_hop"]])
+        assert row["reason"] in (None, "ambiguous") and f"edge{n}" in named
+
+
+def test_the_way_to_its_links_other_end_settles_a_loop_through_a_silent_router():
+    count = Count(lone_loops().set("edge#", silent=True).network())
+    assert not count.wrong()
+    assert {count.claim(prefix)[0] for prefix in range(40)} == {Basis.SINGLE}

@@ -5,7 +5,8 @@ import pytest
 from hopfleet.core.probes import Outcome
 from hopfleet.lab.emulator import Routers
 from hopfleet.lab.emulator.drawing import Drawing
-from hopfleet.lab.emulator.tables import Fate
+from hopfleet.lab.emulator.tables import Fate, Hashed
+from hopfleet.planner.census.closing import Closing
 from tests.support.scripted import Round
 
 FATES = [Fate.DARK, Fate.ANSWERS, Fate.LATE_UNREACHABLE, Fate.LOOP]
@@ -53,3 +54,27 @@ def test_a_route_that_flaps_leaves_no_false_end(monkeypatch, tmp_path, kind, dow
     assert result.run.finished and result.score.targets.false_last_hops == 0
     reasons = [row["reason"] for row in result.rows("destinations")]
     assert set(reasons[:8]) <= {None, "unstable"} and not any(reasons[8:])
+
+
+@pytest.mark.parametrize("silent", ["q0", "q0 q1"])
+def test_the_last_look_gets_past_a_router_that_only_a_rare_long_branch_showed(
+    monkeypatch, tmp_path, silent
+):
+    drawing = Drawing().sites(f"core fork join agg {silent} edge", 1, 6, [Fate.DARK])
+    drawing.link("fork s t u v join").link("fork m join").set("fork", hashed=Hashed.PACKET)
+    network, draft = drawing.set("q#", silent=True).network(), Routers.draft
+    (edge,), finish, is_closing = drawing.routers("edge"), Closing.finish, []
+
+    def unlucky(self, vantage, method, target, *probe):
+        answer = draft(self, vantage, method, target, *probe)
+        is_missed = target[:8] == network.target(5)[:8] and not is_closing
+        return None if is_missed and answer and answer.router == edge else answer
+
+    async def closing(self):
+        is_closing.append(True)
+        await finish(self)
+
+    monkeypatch.setattr(Routers, "draft", unlucky)
+    monkeypatch.setattr(Closing, "finish", closing)
+    result = Round(network, network.job(), tmp_path, drawing.names, limit_s=3000)
+    assert {name for _, name, _ in result.ends()} == {"edge"}

@@ -1,7 +1,6 @@
 """Routers that stop any share of the vantages, toward some targets."""
 
 from dataclasses import replace
-from ipaddress import IPv6Address
 from itertools import combinations
 
 import numpy as np
@@ -93,28 +92,25 @@ def test_most_are_stopped_toward_dark_targets_where_routers_cannot_be_probed():
     )
 
 
-def test_such_a_stop_in_another_network_than_the_last_hop_is_disputed(tmp_path):
-    """Nothing shows which of the two ends comes first, so the map names both."""
+@pytest.mark.parametrize("own_networks", [False, True])
+def test_such_a_stop_is_ambiguous_and_both_ends_are_named(tmp_path, own_networks):
     drawing = stopped(4, combinations(range(4), 3), 3, Fate.DARK).set("up#", filters=Filter.GUARDS)
-    edges = [f"2001:db8:ed{n}0::1" for n in range(4)]  # in their own networks
-    for n, address in enumerate(edges):
-        drawing.set(f"edge{n}", answers_from=address)
+    for n in range(4 * own_networks):
+        drawing.set(f"edge{n}", answers_from=f"2001:db8:ed{n}0::1")
     network = drawing.network()
-    for n, row in enumerate(Round(network, network.job(), tmp_path).rows("destinations")):
-        if row["last_hop"] != edges[n // 3]:
-            assert (row["basis"], row["candidates"]) == (
-                "disputed",
-                [row["last_hop"], edges[n // 3]],
-            )
+    result = Round(network, network.job(), tmp_path, drawing.names)
+    assert result.score.targets.false_last_hops == 0
+    for n, row in enumerate(result.rows("destinations")):
+        edge = f"2001:db8:ed{n // 3}0::1" if own_networks else f"edge{n // 3}"
+        named = row["candidates"] if own_networks else map(result.name, row["candidates"])
+        assert (row["reason"], edge in named) == ("ambiguous", True)
 
 
-def test_such_a_stop_is_disputed_within_one_network_too(tmp_path):
-    drawing = stopped(4, combinations(range(4), 3), 3, Fate.DARK).set("up#", filters=Filter.GUARDS)
-    network = drawing.network()
-    for n, row in enumerate(Round(network, network.job(), tmp_path).rows("destinations")):
-        named = row["candidates"] if row["basis"] == "disputed" else [row["last_hop"]]
-        routers = {network.router_of(IPv6Address(each).packed) for each in named}
-        assert network.prefixes["router"][n] in routers
+def test_a_guarded_last_hop_with_two_ways_in_stands_if_a_target_answers_behind_it(tmp_path):
+    drawing = Drawing(4, "gw# up# in#").link("in0|in1 a0 a1 edge").link("in2|in3 b0 b1 edge")
+    drawing.sites("a1 edge", 1, 3, [Fate.ANSWERS]).sites("a1 edge", 1, 3, [Fate.DARK])
+    network = drawing.set("up#", filters=Filter.GUARDS).network()
+    assert Round(network, network.job(), tmp_path).score.targets.last_hops.share == 1
 
 
 def test_an_end_that_has_lasted_and_is_found_again_waits_out_no_second_outage(monkeypatch):

@@ -33,6 +33,12 @@ def share_a_link(a: Address, b: Address) -> bool:
     return a[:8] == b[:8] and (hosts[0] >> 2 == hosts[1] >> 2 or not in_pool)
 
 
+def link_peers(address: Address) -> list[Address]:
+    """The other end of its link, if that is a /127, or else has the hosts 1 and 2."""
+    flips = (1, 3) if address[15] & 3 in (1, 2) else (1,)
+    return [address[:15] + bytes([address[15] ^ flip]) for flip in flips]
+
+
 def is_unique_local(address: Address) -> bool:
     return address[0] & 0xFE == 0xFC
 

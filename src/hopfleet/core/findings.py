@@ -130,6 +130,8 @@ SCHEMAS: dict[str, pa.Schema] = {
         responder=ADDRESS,
         since=pa.float64(),
     ),
+    # Its end had had its last look by this time.
+    "closed": _schema(prefix=_U32, time=pa.float64()),
     # Its Unreachables with this code quote a hop limit that it has already lowered.
     "lowering": _schema(address=ADDRESS, code=_U8),
     # A router at `hop` on this vantage's way refuses it these prefixes, and has for longer than an

@@ -40,6 +40,7 @@ from hopfleet.maps.building.owners import find_owners
 from hopfleet.maps.building.selection import Selection
 from hopfleet.maps.building.shortfalls import withdraw_short_ends
 from hopfleet.maps.building.spill import Spill
+from hopfleet.maps.building.stops import Guards
 from hopfleet.maps.building.tails import TargetAnswers
 from hopfleet.maps.building.targets import withdraw_proxied_arrivals, withdraw_replies_past_targets
 from hopfleet.maps.building.verifier import Turns, lossy_starts, verified_links
@@ -101,8 +102,8 @@ def build(
             requests, others = Requests(book, len(job.vantages)), selection.read(selection.others)
             sources.hear(others)
             requests.hear_others(others)
-            contradictions = Contradictions(found, job, book)
-            hearers = own, sources, late, targets, requests, contradictions
+            contradictions, guards = Contradictions(found, job, book), Guards(book)
+            hearers = own, sources, late, targets, requests, contradictions, guards
             turns = Turns(found, book, contradictions.is_doubted)
             tally = write_hops(
                 out_dir, selection, book, labels, found, [each.hear for each in hearers], turns
@@ -126,7 +127,9 @@ def build(
         if cancelled:
             withdraw_lifted_blocks(bare.prefixes, job)
         is_timed = bool(np.isfinite(seconds).any())  # or an earlier release's, with other proofs
-        bare = verified_ends(bare, found, contradictions, is_timed=is_timed, cancelled=cancelled)
+        bare = verified_ends(
+            bare, found, contradictions, guards, is_timed=is_timed, cancelled=cancelled
+        )
         is_restless = is_timed and verify_trees(bare.prefixes, found)
         proofs = tally.proofs if is_timed else np.append(tally.proofs, noted)
         links = verified_links(bare.links, proofs)

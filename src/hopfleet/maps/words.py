@@ -33,7 +33,7 @@ BASES = {
     "single": "only one vantage is known to end at the last hop",
     "likely": "two readings fit, and the signs favour the first",
     "disputed": "other vantages end elsewhere, and may have got further",
-    "ambiguous": "two readings fit, and nothing favours either",
+    "ambiguous": "two readings fit, and no probe could tell",
     "unstable": "its path ended here only for a while, or was still in doubt",
 }
 # Destination Unreachable, by code (RFC 4443, 3.1).

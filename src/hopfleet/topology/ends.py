@@ -31,7 +31,7 @@ class Basis(IntEnum):
     AGREED = 1  # and another's paths end at that router too
     QUOTED = 2  # the target's own answer puts it right behind
     LIKELY = 3  # the signs favour it, but the packets fit a second reading
-    AMBIGUOUS = 4  # nothing favours either reading, so neither is the last hop
+    AMBIGUOUS = 4  # no probe could tell the readings apart, so neither is the last hop
     DISPUTED = 5  # other vantages end elsewhere, and nothing shows who got further
     UNSTABLE = 6  # its answers would not hold still, so no router is the last hop
 

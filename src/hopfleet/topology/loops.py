@@ -69,7 +69,7 @@ def is_plain(trace: Trace) -> bool:
         return False
     if _is_way_back(trace) is not None:
         return True
-    return trace.way_back is not WayBack.OPEN and _fits(trace)
+    return trace.way_back is WayBack.UNTOLD and _fits(trace)
 
 
 def may_begin_later(trace: Trace) -> bool:

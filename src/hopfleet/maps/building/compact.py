@@ -40,7 +40,7 @@ MAX_LOOSE_BATCHES = 256
 LARGE_ROWS = 1 << 18  # in that many, which are then not worth copying
 ROWS_AT_ONCE = 4_000_000  # of a column of addresses, for one thread
 # The others are large, and serve only shards.
-CONCLUSIONS = SCHEMAS.keys() - {"hops", "searched", "claimed", "crossed"}
+CONCLUSIONS = SCHEMAS.keys() - {"hops", "searched", "claimed", "crossed", "closed"}
 
 MOST_UNLISTED = 4  # addresses that alias probes may add to a listed router, or half of its own
 

@@ -8,9 +8,11 @@ import numpy as np
 from hopfleet.core.findings import Ending, Findings
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
+from hopfleet.maps.arcs import rows_at
 from hopfleet.maps.arrays import NONE, Array, to_numpy
 from hopfleet.maps.bases import graded
 from hopfleet.maps.building.contradictions import Contradictions
+from hopfleet.maps.building.stops import Guards, rival_stops
 from hopfleet.maps.hops import are_due
 from hopfleet.maps.labels import is_traced
 from hopfleet.topology.ends import Basis
@@ -20,25 +22,30 @@ def verified_ends(
     index: ix.Index,
     found: Findings,
     contradictions: Contradictions,
+    guards: Guards,
     *,
     is_timed: bool,
     cancelled: bool,
 ) -> ix.Index:
     """It spoils the original. Results that have no times are an earlier release's."""
-    prefixes, saved = index.prefixes, index.bases
+    prefixes = index.prefixes
     unheard = is_traced(prefixes.ending) & (prefixes.last_hop != NONE) & ~_heard(index, is_timed)
     prefixes.ending[unheard], prefixes.last_hop[unheard] = Ending.INCONCLUSIVE, NONE
-    prefixes.ending[(saved.basis == Basis.AMBIGUOUS) & (prefixes.ending == Ending.INCONCLUSIVE)] = (
-        Ending.AMBIGUOUS
-    )
     may_pass, is_due = _may_pass(prefixes, found), are_due(found, len(prefixes.key))
     if is_timed or cancelled:
         is_refuted, rival = contradictions.rivals(index.addresses.router)
-        _withhold(index, is_refuted | is_due[:-1] & may_pass, rival)
+        _withhold(index, is_refuted | is_due[:-1] & may_pass, Ending.UNSTABLE, rival)
+        prefixes.tree[prefixes.ending == Ending.UNSTABLE] = NONE
     if cancelled:  # these keep the last router that has answered so far
         stale = _are_stale(prefixes, is_due)
         unproved = (stale | may_pass & ~_settled(prefixes, found)) & is_traced(prefixes.ending)
         prefixes.tree[stale], prefixes.ending[unproved] = NONE, ix.NO_ENDING
+    is_guess = (index.bases.basis == Basis.AMBIGUOUS) & (prefixes.ending == Ending.INCONCLUSIVE)
+    prefixes.ending[is_guess] = Ending.AMBIGUOUS
+    _withhold(index, is_open := _settle_loops(index), Ending.AMBIGUOUS, index.bases.other)
+    prefixes.tree[is_open] = NONE  # nor is it known where its paths turn
+    rival = rival_stops(index, guards.guarded(index.links))
+    _withhold(index, rival != NONE, Ending.AMBIGUOUS, rival)
     return replace(index, bases=graded(index))
 
 
@@ -51,16 +58,30 @@ def verify_trees(prefixes: ix.Prefixes, found: Findings) -> bool:
     return bool(stale.any())
 
 
-def _withhold(index: ix.Index, is_unstable: Array, rival: Array) -> None:
+def _settle_loops(index: ix.Index) -> Array:
+    """By prefix, whether its loop still reads in two ways. Confirmed aliases may have shown that
+    the other candidate is only the way back."""
+    prefixes, bases, router = index.prefixes, index.bases, index.addresses.router
+    is_open: Array = (bases.basis == Basis.LIKELY) & (prefixes.ending == Ending.LOOP)
+    is_open &= bases.other != NONE
+    rows = np.flatnonzero(is_open)
+    key = ix.reply_key(rows, prefixes.vantage[rows], prefixes.hop[rows] - 1, Outcome.TIME_EXCEEDED)
+    owners, before = rows_at(index.replies.key, key)
+    other = router[bases.other[rows]]
+    is_told = other == router[prefixes.last_hop[rows]]
+    is_told[owners[router[index.replies.address[before]] == other[owners]]] = True
+    told = rows[is_told]
+    bases.basis[told], bases.likelier[told], bases.other[told] = Basis.SINGLE, NONE, NONE
+    is_open[told] = False
+    return is_open
+
+
+def _withhold(index: ix.Index, is_doubted: Array, reason: Ending, rival: Array) -> None:
     prefixes, bases = index.prefixes, index.bases
-    rows = np.flatnonzero(is_unstable & is_traced(prefixes.ending))
-    bases.basis[rows], bases.likelier[rows] = Basis.UNSTABLE, prefixes.last_hop[rows]
-    bases.other[rows] = rival[rows]
-    prefixes.ending[rows], prefixes.last_hop[rows], prefixes.tree[rows] = (
-        Ending.UNSTABLE,
-        NONE,
-        NONE,
-    )
+    rows = np.flatnonzero(is_doubted & is_traced(prefixes.ending))
+    bases.basis[rows] = Basis[reason.name]
+    bases.likelier[rows], bases.other[rows] = prefixes.last_hop[rows], rival[rows]
+    prefixes.ending[rows], prefixes.last_hop[rows] = reason, NONE
 
 
 def _heard(index: ix.Index, is_exact: bool) -> Array:

@@ -29,6 +29,7 @@ class Appeals:
         self._context, self._tasks = context, context.prober.tasks
         self._refusals = Refusals(context, saved)
         self._tries: Counter[int] = Counter()  # by vantage
+        self._heard: set[Hashable] = set()  # an end that is found again has answered that witness
         self._refused_late = context.hearing.refused_late
         self._doubted_dark: set[int] = set()  # prefixes, each only once
         self._read(saved)
@@ -86,7 +87,11 @@ class Appeals:
             if context.ends.get(prefix) == end and not await self._still_loops(prefix, end):
                 others = together[self._place(prefix, end)]
                 if not (moved := await self._find_moved(prefix, others)):
-                    is_stop = vantage != end.vantage and await self._pass({prefix: end}, {vantage})
+                    is_new = (
+                        vantage != end.vantage and (prefix, vantage, *end[:2]) not in self._heard
+                    )
+                    self._heard.add((prefix, vantage, *end[:2]))
+                    is_stop = is_new and await self._pass({prefix: end}, {vantage})
                     moved = others * is_stop
                 fallen.update(moved)
 

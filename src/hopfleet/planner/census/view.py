@@ -135,8 +135,10 @@ class View:
         source = trace.refusal and trace.refusal.responder
         if source and source != trace.routers.get(trace.top) and not trace.is_fickle:
             for hop in [hop for hop, router in trace.routers.items() if router == source][:1]:
-                is_steady = await self._is_steady(trace, hop)
-                trace.is_fickle = not (is_steady and await self._is_steady(trace, trace.top))
+                trace.is_fickle = not await self._is_steady(trace, trace.top)
+                # Past a long branch's end nobody answers, so only the nearer hop can tell.
+                for _ in range(1 + constants.PASSES * (trace.top in trace.misses)):
+                    trace.is_fickle = trace.is_fickle or not await self._is_steady(trace, hop)
 
     async def _place_refusal(self, trace: Trace) -> None:
         """One that quotes a hop limit of 0 has got past a router that forwards expired packets."""

@@ -9,7 +9,7 @@ from contextlib import suppress
 from itertools import product, starmap
 from typing import TypeAlias
 
-from hopfleet.core.addresses import Address, share_a_link
+from hopfleet.core.addresses import Address, link_peers, share_a_link
 from hopfleet.core.findings import Purpose
 from hopfleet.core.probes import Method
 from hopfleet.planner import constants
@@ -109,6 +109,28 @@ class _Ways:
     async def judge(self) -> WayBack:
         if (verdict := await self.compare()) is not WayBack.OPEN:
             return verdict
+        verdict = await self._weigh()
+        is_open = verdict in (WayBack.LIKELY, WayBack.OPEN) and not self._loop.is_fickle
+        return WayBack.YES if is_open and await self._leads_to_peer() else verdict
+
+    async def _leads_to_peer(self) -> bool:
+        """Whether `a` lies on the way to the other end of the link of `c`, just where the ways to
+        `c` end. Both ends are routed and guarded alike, so those have ended at its router."""
+        a, to_c = self._a, self._to[self._c]
+        ends = {_came_back(way, way.top) for way in to_c if way.top}
+        for numbers in doubling(constants.WAY_BACK_FLOWS):
+            for way in await self._follow(link_peers(self._c), numbers):
+                hop = min((hop for hop in way.routers if way.routers[hop] == a), default=0)
+                if hop <= max(each.top for each in to_c) or _distances(to_c) - {hop}:
+                    continue
+                if hop - 1 in way.routers and _came_back(way, hop - 1) in ends:
+                    return True
+                is_as_traced = hop == self._hop and hop - 1 not in way.routers
+                if is_as_traced and not _ends([self._way_in]).isdisjoint(_ends(to_c)):
+                    return True
+        return False
+
+    async def _weigh(self) -> WayBack:
         a, b, c = self._a, self._b, self._c
         to_a, to_c = self._to[a], self._to[c]
         if b and self._passes(c, b):
@@ -193,6 +215,12 @@ def _sources(ways: list[Trace]) -> set[Address | None]:
 
 def _ends(ways: list[Trace]) -> set[_End]:
     return {(way.top, way.routers[way.top]) for way in ways if way.top}
+
+
+def _came_back(way: Trace, hop: int) -> tuple[int, bytes, int]:
+    """Equal for one router at one hop, by whichever link of a bundle it was entered."""
+    network = way.routers[hop][: constants.NETWORK_BYTES]
+    return hop, network, way.flow.results[hop].reply_hop_limit
 
 
 def _distances(ways: list[Trace]) -> set[int]:

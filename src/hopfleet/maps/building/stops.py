@@ -1,0 +1,67 @@
+"""Ends that may be a filter's, where no probe can tell.
+
+Vantages whose paths to dark targets end at two addresses have mostly met one router, or two before
+a silent one. Or some are stopped short of the last hop. The planner tells these apart by probes
+toward both addresses, which say nothing where routers are guarded.
+"""
+
+import numpy as np
+import pyarrow as pa
+
+from hopfleet.core.findings import Ending, Purpose
+from hopfleet.core.probes import Outcome
+from hopfleet.maps import index as ix
+from hopfleet.maps.arcs import rows_under
+from hopfleet.maps.arrays import NONE, Array, distinct, find, to_numpy
+from hopfleet.maps.building.compact import AddressBook
+
+
+class Guards:
+    def __init__(self, book: AddressBook) -> None:
+        self._book = book
+        self._is_asked, self._answers = np.zeros((2, len(book) + 1), bool)  # the last is for NONE
+
+    def hear(self, hops: pa.Table) -> None:
+        """Some of the round's results, in any thread."""
+        hops = hops.select(["target", "outcome"]).filter(to_numpy(hops["purpose"]) == Purpose.ALIAS)
+        target, outcome = self._book.ids(hops["target"]), to_numpy(hops["outcome"])
+        self._is_asked[target] = True
+        self._answers[target[outcome != Outcome.UNANSWERED]] = True
+
+    def guarded(self, links: ix.Links) -> Array:
+        """By address: whether no probe toward it drew any reply, nor toward any before it."""
+        is_deaf = (self._is_asked & ~self._answers)[:-1]
+        before, deaf = (
+            np.bincount(links.far, k, len(is_deaf)) for k in (None, is_deaf[links.near])
+        )
+        guarded: Array = is_deaf & (before > 0) & (before == deaf)
+        return guarded
+
+
+def rival_stops(index: ix.Index, is_guarded: Array) -> Array:
+    """By prefix, another end of its tree that may lie past its own, or else NONE."""
+    prefixes, router, links = index.prefixes, index.addresses.router, index.links
+    ends = index.onward.key[index.onward.far == NONE]
+    rows = np.flatnonzero((prefixes.tree != NONE) & (prefixes.last_hop != NONE))
+    reached = rows[prefixes.ending[rows] == Ending.REACHED]
+    rows = rows[is_guarded[prefixes.last_hop[rows]] & (prefixes.ending[rows] < Ending.LOOP)]
+    rows = rows[~np.isin(prefixes.tree[rows], prefixes.tree[reached])]
+    keys = ix.pair_key(prefixes.tree[rows], prefixes.last_hop[rows])
+    sites, site = np.unique(keys, return_inverse=True)
+    owners, others = rows_under(ends, ix.high(sites))
+    own, other = ix.low(sites[owners]), ix.low(ends[others])
+
+    # Two ends are level if both end the paths to a target that answers, or follow one router.
+    served = distinct(ix.pair_key(prefixes.tree[reached], router[prefixes.last_hop[reached]]))
+    trees, beside = rows_under(ends, ix.high(served))
+    level = ix.pair_key(ix.low(served[trees]), router[ix.low(ends[beside])])
+    is_level = np.isin(ix.pair_key(router[own], router[other]), level)
+    inward = distinct(ix.pair_key(links.far, router[links.near]))
+    pairs, ways = rows_under(inward, own)
+    is_level[pairs[find(inward, ix.pair_key(other[pairs], ix.low(inward[ways]))) != NONE]] = True
+
+    is_rival = is_guarded[other] & (router[own] != router[other]) & ~is_level
+    by_site, rivals = (np.full(len(each), NONE, np.int32) for each in (sites, prefixes.key))
+    by_site[owners[is_rival]] = other[is_rival]
+    rivals[rows] = by_site[site]
+    return rivals
