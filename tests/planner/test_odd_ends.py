@@ -1,6 +1,5 @@
 """Whole rounds whose last hops answer in ways that mislead."""
 
-from functools import cache
 from random import Random
 
 import pytest
@@ -14,7 +13,6 @@ from hopfleet.lab.emulator.profiles import Profile
 from hopfleet.lab.emulator.routers import HOST
 from hopfleet.lab.emulator.tables import Fate, Filter, Hashed, Quirk
 from tests.support.census import Count
-from tests.support.known import bounded
 from tests.support.scripted import Round
 
 
@@ -251,7 +249,6 @@ def test_a_last_hop_behind_heavy_loss_is_heard_before_a_target_that_answers(monk
         assert not Count(network, seed=seed).wrong()
 
 
-@cache
 def wrong_behind_uneven_branches():
     """Of 960 ends. The first two shapes are dark, and the third refuses late."""
 
@@ -269,9 +266,8 @@ def wrong_behind_uneven_branches():
     return count(dark("q0"), 10) + count(dark("q0 q1"), 15) + count(late, 30)
 
 
-@bounded("a last hop behind very uneven per-packet branches", 1)
-def test_the_router_before_the_last_hop_is_not_taken_for_it_behind_uneven_branches(most):
-    assert wrong_behind_uneven_branches() <= most
+def test_the_router_before_the_last_hop_is_not_taken_for_it_behind_uneven_branches():
+    assert not wrong_behind_uneven_branches()
 
 
 def test_a_hosts_lost_replies_lead_the_census_no_further_there():
