@@ -15,6 +15,7 @@ A Port Unreachable from the vantage's own gateway would be a cheaper test, but t
 ## What failed
 A scout's refusal counted if its sender had the last hop's identity. But identities join any two ends of one prefix's paths, so a provider without a route made two sound vantages deaf.
 Now a sender that leads on is no beacon, and verdicts fall with their beacon.
+With 11 of 12 deaf, six ends were traced again by a vantage that had not been judged yet. So where more are deaf than have heard, only those that have heard find ends.
 
 ## Test
 `test_a_deaf_vantage_makes_no_target_dark`.

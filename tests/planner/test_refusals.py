@@ -129,6 +129,20 @@ def test_a_deaf_vantage_makes_no_target_dark(tmp_path, tamper, protocol, is_drop
     assert all("does not hear" in why for why in named.values())
 
 
+@pytest.mark.parametrize("seed", range(2))
+def test_one_vantage_that_hears_is_enough(tmp_path, tamper, seed):
+    def filtered(vantage, _site, _n, hop_limit, send):
+        answer = send(hop_limit)
+        return None if answer and vantage and answer.outcome is Outcome.UNREACHABLE else answer
+
+    tamper(filtered)
+    drawing = Drawing(10, seed=seed).sites(CHAIN, 3, 6, [Fate.UNREACHABLE, Fate.ANSWERS])
+    assert endings(play(drawing, tmp_path, {"settings": Settings(seed=seed)})) == {
+        "unreachable": 9,
+        "reached": 9,
+    }
+
+
 def test_no_vantage_is_called_deaf_where_nothing_answers(tmp_path):
     result = play(Drawing().sites(CHAIN, 3, 4, [Fate.DARK]), tmp_path)
     assert endings(result) == {"dark": 12} and not troubles(result)

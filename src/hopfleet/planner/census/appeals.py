@@ -31,7 +31,7 @@ class Appeals:
         self._tries: Counter[int] = Counter()  # by vantage
         self._heard: set[Hashable] = set()  # an end that is found again has answered that witness
         self._refused_late = context.hearing.refused_late
-        self._doubted_dark: set[int] = set()  # prefixes, each only once
+        self._doubted_dark: set[tuple[int, int]] = set()  # prefixes, once for each vantage
         self._read(saved)
         context.prober.subscribe(self._read)
         self._passed: dict[Hashable, tuple[int, End, int]] = {}  # a prefix, its end, and by whom
@@ -115,13 +115,13 @@ class Appeals:
         await context.hearing.finish()
         deaf = set(filter(vantages.is_outdone, vantages.deaf))
         found = {
-            prefix
+            (prefix, end.vantage)
             for prefix, end in (context.ends.items() if deaf or self._refused_late else ())
             if end.ending is Ending.DARK
             and (end.vantage in deaf or context.flows.address(prefix) in self._refused_late)
         } - self._doubted_dark
         self._doubted_dark |= found
-        return found
+        return {prefix for prefix, _ in found}
 
     async def _still_loops(self, prefix: int, end: End) -> bool:
         """Other routers always follow a loop's last hop, and one probe is cheaper than a trace."""

@@ -88,16 +88,21 @@ class Hearing:
         return [k for k in _MISSED if not (vantage in self._heard[k] or vantage in self._deaf[k])]
 
     def _prove(self, vantage: int, kind: Ending) -> None:
-        self._heard[kind].add(vantage)
-        if vantage in self._deaf[kind]:
-            self._deaf[kind].remove(vantage)
-            self._tell(vantage)
+        if vantage not in self._heard[kind]:
+            self._heard[kind].add(vantage)
+            self._deaf[kind].discard(vantage)
+            if self._vantages.deaf:
+                self._tell(vantage)
 
     def _tell(self, vantage: int) -> None:
         missed = " or ".join(_MISSED[kind] for kind in _MISSED if vantage in self._deaf[kind])
-        (self._vantages.deaf.add if missed else self._vantages.deaf.discard)(vantage)
         why = f"it does not hear the {missed} that others do, so they find how paths end"
         self._prober.flag(vantage, "hearing", why if missed else None)
+        self._vantages.deaf = set()
+        for kind, deaf in self._deaf.items():
+            # Where most are, ends would go from one deaf vantage to the next.
+            unproved = {*self._prober.alive} - self._heard[kind]
+            self._vantages.deaf |= deaf | unproved if len(deaf) > len(self._heard[kind]) else deaf
 
     def _add(self, beacon: _Beacon) -> None:
         kind, last_hop, _, _ = beacon.end

@@ -36,8 +36,8 @@ from hopfleet.topology import outages, rules
 from hopfleet.topology.loops import SHORTEST_TURN
 
 ROWS_AT_ONCE = 500  # some 5 ms of work; a shard that stalls misses its slots
-# The census asks again by itself, and nothing in a map rests on the other two.
-_EXEMPT = pa.array(["census", "check", "twin"])
+# The census asks again by itself, and nothing in a map rests on the others.
+_EXEMPT = pa.array(["census", "check", "twin", "hearing"])
 
 
 class Rechecks:
