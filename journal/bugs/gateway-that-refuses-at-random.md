@@ -9,6 +9,9 @@ Each such refusal did not come again 40 s later, and so passed for a change of r
 `shard/flukes.py` sends the probe again before any planner sees a suspect refusal: one from the first two hops, from a router that its flow has passed, or from one whose refusals
 mostly do not repeat. A steady refuser is believed after one repeat, for that vantage and origin. The refused probe is saved with the purpose `fluke`.
 
+A provider that lacked two origins for 30 s in every 90 held a round for 1,004 s, and left a target `unstable`. Once a flow gets through that such a router was believed to refuse,
+its repeats are spread over 40 s: 486 to 619 s. Its old refusals still made every silence toward those prefixes its drop, so it was throttled. They are now forgotten: 245 and 247 s.
+
 ## What failed
 Saving it without a prefix was not enough: beside the true answer it looked like a per-packet balancer, and two links became doubtful.
 Believing a router for all origins after two refused repeats let eight flukes through in one round of three tests, which then took 315 s.

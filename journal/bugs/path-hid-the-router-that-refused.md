@@ -21,4 +21,6 @@ other vantages pass cannot be a tree's end at all.
 `test_a_vantages_path_ends_at_the_router_that_refuses_it`, and the next.
 
 ## Cost
-Nine replies for each vantage and origin that it lacks, and a few rows of the index for each pair.
+A route that was gone for 30 s in every 90 was refused at both looks, and six paths were cut short. So a near refusal gets three more looks in its first 40 s.
+
+Twelve replies for each vantage and origin that it lacks, and a few rows of the index for each pair.

@@ -20,7 +20,7 @@ from hopfleet.maps.reader import Map
 from tests.support.scripted import Round
 
 CHAIN = "core agg# edge#"
-CALM_S = 80  # that these networks take without their trouble
+CALM_S = 100  # that these networks take without their trouble
 
 
 def play(drawing, out, job=None, **options):
@@ -48,7 +48,7 @@ def details(result, vantage):
 @pytest.fixture
 def tamper(monkeypatch):
     """Takes what makes of an answer the one that its vantage gets. That also gets the vantage, the
-    site and number of the target, and a call that sends the probe with another hop limit."""
+    site and number of the target, and a call that sends the probe with any hop limit, `now`."""
     probe = Routers.probe
 
     def install(change):
@@ -57,6 +57,7 @@ def tamper(monkeypatch):
                 return probe(self, vantage, method, target, label, ports, hop_limit, now)
 
             place = (target[3] - 1, target[5]) if target[0] == 0x3F else (-1, -1)
+            send.now = now
             return change(vantage, *place, hop_limit, send)
 
         monkeypatch.setattr(Routers, "probe", tampered)
@@ -200,3 +201,15 @@ def test_random_refusals_near_a_vantage_change_nothing(tmp_path, tamper, at, cod
     assert {it.ending for it in details(result, 0)} == {"reached", "dark"}
     [why] = troubles(result).values()
     assert "at random" in why
+
+
+def test_a_provider_whose_routes_come_and_go_costs_no_target(tmp_path, tamper):
+    def flapping(vantage, site, _n, hop_limit, send):
+        is_refused = vantage == 0 and site in (0, 1) and hop_limit >= 2 and send.now % 90 < 30
+        return refusal(send, hop_limit, 2, 0) if is_refused else send(hop_limit)
+
+    tamper(flapping)
+    result = play(Drawing().sites(CHAIN, 3, 6), tmp_path)
+    assert result.run.round_s < 4 * CALM_S
+    assert result.score.targets.last_hops.share == result.score.paths.accuracy.share == 1
+    assert {it.ending for it in details(result, 0)} == {"reached", "dark"}

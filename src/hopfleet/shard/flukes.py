@@ -2,7 +2,8 @@
 
 They say nothing of the target, and each would pass for a change of route. So a suspect refusal
 reaches its planner only if its probe draws it again. It is suspect if it comes from the vantage's
-own routers, from one that its flow has passed, or from one that has had such flukes.
+own routers, from one that its flow has passed, or from one that has had such flukes. Where the
+vantage's own router has lost a route and found it again, the repeats outlast an outage.
 """
 
 from collections import defaultdict
@@ -10,13 +11,14 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from hopfleet.core.addresses import text
-from hopfleet.core.bookings import ALIAS
+from hopfleet.core.bookings import ALIAS, LIVE
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.planner.constants import OWN_HOPS, REFILL_S
 from hopfleet.shard.agenda import Agenda
 from hopfleet.shard.gauges import NEAR_HOPS
 from hopfleet.shard.outlook import Outlook
 from hopfleet.shard.requests import Request, expired_from
+from hopfleet.topology.outages import OUTAGE_S, got_through
 from hopfleet.topology.trace import distance, is_from_host
 
 STEADY_FROM = 3  # repeats that a router has refused too, after which one is enough
@@ -32,6 +34,7 @@ class _Refuser:
     refused: int = 0  # repeats
     passed: int = 0
     is_tight: bool = False  # a repeat has drawn nothing, perhaps for want of a token
+    flaps: bool = False  # a flow has got through that it was believed to refuse
     seconds: set[int] = field(default_factory=set)  # the first that had a fluke
     believed: dict[tuple[int, bytes], float] = field(default_factory=dict)  # by vantage and origin
 
@@ -46,6 +49,7 @@ class Flukes:
         self._outlook, self._flag = outlook, flag
         self._refusers: defaultdict[tuple[object, ...], _Refuser] = defaultdict(_Refuser)
         self._repeated: dict[Request, tuple[Result, int]] = {}  # its last refusal, and how many
+        self._stopped: dict[tuple[object, ...], Result] = {}  # flows, at their vantage's own router
         self._again: Agenda[Request] = Agenda()
 
     def due(self, now: float) -> list[Request]:
@@ -58,14 +62,29 @@ class Flukes:
         if last and _said(last) != _said(result):
             self._take_other(request.flow.vantage, last, result, now)
             count = 0
+        if self._stopped and (stop := self._stopped.get(_flow(request))):
+            self._take_after(request, stop, result)
         if result.outcome is not Outcome.UNREACHABLE or not self._is_suspect(request, result):
             return False
-        refuser = self._refusers[_said(result)]
-        if self._believes(refuser, request, count, now):
+        refuser, is_live = self._refusers[_said(result)], request.flags & LIVE
+        if (refuser.flaps and is_live) or self._believes(refuser, request, count, now):
+            if distance(result) <= OWN_HOPS and not is_live and not refuser.flaps:
+                self._stopped[_flow(request)] = result
             return False
         self._repeated[request] = result, count + 1
-        self._again.add(now + REFILL_S * refuser.is_tight, request)
+        pause_s = OUTAGE_S / (IN_A_ROW - 1) * refuser.flaps
+        self._again.add(now + max(pause_s, REFILL_S * refuser.is_tight), request)
         return True
+
+    def _take_after(self, request: Request, stop: Result, result: Result) -> None:
+        """A later result of a flow that was stopped."""
+        has_passed = got_through(result.outcome, result.code, result.responder == result.target)
+        if has_passed and result.hop_limit >= min(stop.hop_limit, distance(stop) + 1):
+            del self._stopped[_flow(request)]
+            if not (refuser := self._refusers[_said(stop)]).flaps and stop.responder:
+                refuser.flaps, refuser.believed = True, {}
+                why = f"{text(stop.responder)} has lost routes for a while, so probes wait for them"
+                self._flag(request.flow.vantage, "flaps", why)
 
     def _is_suspect(self, request: Request, refusal: Result) -> bool:
         """A late one ends a search for a neighbour, which fails for seconds on end."""
@@ -82,7 +101,7 @@ class Flukes:
     def _believes(self, refuser: _Refuser, request: Request, repeats: int, now: float) -> bool:
         refuser.refused += repeats > 0
         way = request.flow.vantage, self._outlook.origin(request.flow)
-        is_steady = refuser.refused >= STEADY_FROM and not refuser.is_fitful
+        is_steady = refuser.refused >= STEADY_FROM and not (refuser.is_fitful or refuser.flaps)
         if repeats + 1 >= (2 if is_steady else IN_A_ROW):
             refuser.believed[way] = now + BELIEVED_S
         return now < refuser.believed.get(way, now)
@@ -99,6 +118,10 @@ class Flukes:
         elif refusal.responder and distance(refusal) <= NEAR_HOPS:
             why = f"{text(refusal.responder)} refuses its probes at random, so some go twice"
             self._flag(vantage, "flukes", why)
+
+
+def _flow(request: Request) -> tuple[object, ...]:
+    return request.flow.vantage, request.flow.target, request.flow.number
 
 
 def _said(result: Result) -> tuple[object, ...]:

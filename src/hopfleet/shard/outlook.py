@@ -294,6 +294,8 @@ class Outlook:
 
     def take_hop(self, flow: Flow, result: Result) -> None:
         self._expired[0].add(_way(flow, result.hop_limit))
+        if (stop := self._refusals.get(_pair(flow))) and stop[1] <= OWN_HOPS < result.hop_limit:
+            del self._refusals[_pair(flow)]  # its provider has a route again
         if result.responder and self._gauges.learned_rate(result.responder):
             self._expiries.add(self._sight(result.responder, flow, result.hop_limit))
         if self._tight:

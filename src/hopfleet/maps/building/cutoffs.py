@@ -19,7 +19,7 @@ WAYS_TRIED = 32  # of a vantage's other paths, for one that passes the router
 
 
 class Refused:
-    """The pairs of the table `cutoffs`, unless their own replies say otherwise."""
+    """The pairs of the table `cutoffs`, but for rows of which any has got further."""
 
     def __init__(self, index: ix.Index, table: pa.Table, book: AddressBook) -> None:
         prefix = to_numpy(pc.list_flatten(table["prefixes"])).astype(np.int64)
@@ -32,10 +32,11 @@ class Refused:
         # One that leads nowhere is a last hop, as at another site of the prefix.
         holds &= (hop <= OWN_HOPS) | np.isin(router[sender], router[index.links.near])
         holds &= router[sender] != router[prefixes.last_hop[ix.high(key)]]
-        holds &= find(index.arrivals.key, key) == NONE
         owners, rows = replies_of(replies := index.replies, ix.low(key), ix.high(key))
         is_past = replies.outcome(rows) == Outcome.TIME_EXCEEDED
-        holds[owners[is_past & (replies.hop(rows) > hop[owners])]] = False
+        has_passed = find(index.arrivals.key, key) != NONE
+        has_passed[owners[is_past & (replies.hop(rows) > hop[owners])]] = True
+        holds &= ~np.isin(row, row[has_passed])  # the route flaps, or only a branch lacks it
         self._key, self._sender, self._hop = key[holds], sender[holds], hop[holds]
         refusal = ix.pair_key(ix.high(self._key), self._sender)
         row, kept = row[holds], last_rows(refusal)

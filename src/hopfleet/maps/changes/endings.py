@@ -69,10 +69,15 @@ def _of_pairs(index: ix.Index, vantages: Array, prefixes: Array) -> tuple[Array,
     # Only the few whose own results disagree with their prefix's are read one by one.
     is_odd = has_arrived & (ix.high(endings) != Ending.REACHED)
     is_watched = find(index.watched_ends.key, keys) != NONE
-    is_odd |= is_watched | (cutoff_rows(index, vantages, prefixes) != NONE)
+    is_odd |= is_watched
     agrees = endings[refused] == ix.pair_key(np.array(Ending.UNREACHABLE), refusals.code[rows])
     agrees &= refusals.outcome[rows] == Outcome.UNREACHABLE
     is_odd[refused[~agrees & ~has_arrived[refused]]] = True
+    if (is_cut := (cut := cutoff_rows(index, vantages, prefixes)) != NONE).any():
+        is_big = index.cutoffs.outcome[cut[is_cut]] == Outcome.PACKET_TOO_BIG
+        ending = np.where(is_big, Ending.PACKET_TOO_BIG, Ending.UNREACHABLE)
+        endings[is_cut] = ix.pair_key(ending, index.cutoffs.code[cut[is_cut]] * ~is_big)
+        is_own[is_cut], is_odd[is_cut] = True, False
     for pair in np.flatnonzero(is_odd).tolist():
         own = ending_of(index, int(vantages[pair]), int(prefixes[pair]), ())
         endings[pair], is_own[pair] = int(own.ending) << 32 | (own.code or 0), not own.borrowed

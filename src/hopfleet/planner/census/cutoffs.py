@@ -9,7 +9,8 @@ from collections.abc import Container, Hashable
 
 from hopfleet.core.addresses import Address, text
 from hopfleet.core.findings import Ending, Findings
-from hopfleet.core.probes import Result, distance_of
+from hopfleet.core.probes import Result
+from hopfleet.core.tasks import Task
 from hopfleet.planner import constants
 from hopfleet.planner.blocks import ALLOCATION_BITS
 from hopfleet.planner.census.asker import Context
@@ -18,6 +19,7 @@ from hopfleet.topology import outages
 from hopfleet.topology.trace import distance
 
 SAMPLE = 8  # prefixes, which speak for their origin if all are refused
+LOOKS = 3  # within the time of an outage
 NAMED_FROM = 2  # origins; one may well filter a vantage
 
 
@@ -26,15 +28,26 @@ class Cutoffs:
         self._context, self._prober = context, context.prober
         # By vantage, prefix and sender: the first refusal, and from how far.
         self._firsts: dict[tuple[int, int, Address | None], tuple[Sent, int]] = {}
+        self._watches: dict[tuple[int, Hashable], Task[None]] = {}  # by vantage and origin
         self._origins: defaultdict[int, set[Hashable]] = defaultdict(set)  # that each one lacks
         for row in saved["cutoffs"].to_pylist() if "cutoffs" in saved else ():
             self._count(row["vantage"], self._origin(row["prefixes"][0]), row["responder"])
 
-    def take(self, sent: Sent, quoted_hop_limit: int) -> None:
-        """A refusal. A filter may refuse all of a prefix but its target."""
+    def take(self, sent: Sent, hop: int) -> None:
+        """A refusal from that far. A filter may refuse all of a prefix but its target."""
         if sent.target == self._context.flows.address(sent.prefix):
-            hop = distance_of(sent.hop_limit, quoted_hop_limit)
             self._firsts.setdefault((sent.vantage, sent.prefix, sent.responder), (sent, hop))
+            case = sent.vantage, self._origin(sent.prefix)
+            if hop <= constants.OWN_HOPS and case not in self._watches:
+                self._watches[case] = self._prober.tasks.spawn(self._watch(sent, hop))
+
+    async def _watch(self, sent: Sent, hop: int) -> None:
+        """Two looks may both fall into outages of a route that flaps, and no other vantage sees
+        this router. If any of these gets through, the prober waits out its later refusals."""
+        for look in range(1, LOOKS + 1):
+            await self._prober.until(sent.time + look * outages.OUTAGE_S / LOOKS)
+            if not await self._refusal(sent, hop, sent.prefix):
+                return
 
     def forget(self, prefixes: Container[int]) -> None:
         self._firsts = {key: it for key, it in self._firsts.items() if key[1] not in prefixes}
@@ -56,6 +69,8 @@ class Cutoffs:
                 members[origin].append(prefix)
 
         async def test(case: tuple[int, Hashable]) -> None:
+            if watch := self._watches.get(case):
+                await watch
             await self._test(*min(cases_left[case], key=lambda it: it[0].time), members[case[1]])
 
         most = min(len(cases_left), constants.WIDEST_WINDOW)

@@ -10,7 +10,7 @@ import pyarrow.compute as pc
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Ending, Findings, Purpose
-from hopfleet.core.probes import Outcome, Result
+from hopfleet.core.probes import Outcome, Result, distance_of
 from hopfleet.maps.hops import Outdated
 from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Context
@@ -46,9 +46,12 @@ class Refusals:
             self._take(sent, reply.quoted_hop_limit)
 
     def _take(self, sent: Sent, quoted_hop_limit: int) -> None:
+        hop = distance_of(sent.hop_limit, quoted_hop_limit)
+        if hop <= constants.OWN_HOPS:  # the next router's reply says more than a far silence
+            sent = sent._replace(hop_limit=min(sent.hop_limit, hop + 1))
         self._firsts.setdefault((sent.prefix, sent.responder), sent)
         if sent.responder:
-            self.cutoffs.take(sent, quoted_hop_limit)
+            self.cutoffs.take(sent, hop)
 
     def forget(self, prefixes: Container[int]) -> None:
         self.cutoffs.forget(prefixes)
