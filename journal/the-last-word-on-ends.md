@@ -68,3 +68,6 @@ All but one of the wrong ones had no other prefix's end in their favour. Keeping
 ## Stops
 `disputed` is 4% of a map, nearly all of it one router with two ways in, so it cannot be withheld. Only those are, toward whose two ends and the routers before them no probe drew any reply. Eleven `small` maps had none.
 Counting only the addresses' own replies withheld ends that the planner had ordered by Time Exceeded.
+
+## A loop behind loss
+Behind two links that lose a quarter of the packets, a loop at hop 11 was published as `dark` at hop 17. A dark end is now `unstable` if its own flow has met that router in three turns up to there. Twice is a router that is passed twice.

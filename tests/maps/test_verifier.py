@@ -108,3 +108,13 @@ def test_a_likely_loop_is_ambiguous_unless_aliases_show_its_way_back(tmp_path, a
     sketch.build(tmp_path)
     told, untold = (None, ip(3), []), ("ambiguous", None, [ip(3), ip(4)])
     assert ends_of(tmp_path) == [told if alias == 2 else untold]
+
+
+@pytest.mark.parametrize(("turns", "reason"), [(2, None), (3, "unstable")])
+def test_a_loop_that_loss_has_silenced_is_no_dark_end(tmp_path, turns, reason):
+    """A router may well be passed twice."""
+    sketch = Sketch(1)
+    sketch.probe(0, 0, [1, *[None, 3] * turns], time=1.7e9)
+    sketch.add("ends", 0, Ending.DARK, 0, 0, 1 + 2 * turns, 3, Basis.SINGLE)
+    sketch.build(tmp_path)
+    assert ends_of(tmp_path)[0][0] == reason

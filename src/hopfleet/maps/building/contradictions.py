@@ -43,16 +43,16 @@ class Contradictions:
         standing[to_numpy(ends["prefix"])[rows]] = rows
         self._last_hops = gather(ends["last_hop"].combine_chunks(), standing)
         self._last_ids = book.ids(self._last_hops)
-        self._endings, self._vantages = (
+        self._endings, self._vantages, self._hops = (
             np.append(to_numpy(ends[name].fill_null(0)), 0)[standing]
-            for name in ("ending", "vantage")
+            for name in ("ending", "vantage", "hop")
         )
         self._targets = strings(job.targets.address)
         self._outdated = Outdated(found, len(job.targets))
         none = np.zeros(0, np.int64)
         self._beyond = [none]  # keys (prefix, address), the furthest last
         self._known = [none]  # keys (last hop, address before it or in its loop)
-        self._arrived = [none]  # prefixes
+        self._misread = [none]  # prefixes whose target has answered after all, or that loop
         # By prefix, as far as its own part's results tell. The last is for NO_PREFIX.
         self.is_doubted = are_due(found, len(job.targets))
 
@@ -75,9 +75,15 @@ class Contradictions:
         is_own = vantage == self._vantages[prefix]
         is_own &= to_numpy(hops["target"]) == self._targets[prefix]
         has_arrived = is_own & is_target & ~is_last & (outcome != Outcome.TIME_EXCEEDED)
-        self._arrived.append(distinct(prefix[has_arrived & (ending != Ending.REACHED)]))
+        self._misread.append(distinct(prefix[has_arrived & (ending != Ending.REACHED)]))
 
         flows = _Flows(hops, flow, address, is_last, is_loop := ending == Ending.LOOP)
+        wavers = flows.waver()
+        is_turn = is_own & is_last & flows.has_expired & (ending == Ending.DARK) & ~wavers
+        is_turn &= (hop := to_numpy(hops["hop_limit"])) <= self._hops[prefix]
+        turns = distinct((flow << 8 | hop)[is_turn & self._book.is_identity[address]])
+        self._misread.append(distinct(prefix[np.isin(flow, _go_round(turns))]))
+
         is_other = flows.has_expired & ~is_last & ~is_target & self._book.is_identity[address]
         comes_back = flows.come_back()
         goes_round, key = is_other & comes_back, ix.pair_key(prefix, address)
@@ -90,7 +96,7 @@ class Contradictions:
         is_beyond = is_other & (flows.past > 0) & (is_own | (ending != Ending.REACHED) & ~is_loop)
         is_beyond &= ~is_loop | (flows.past >= SHORTEST_TURN) | flows.have_switched()
         is_beyond &= is_own | ~np.isin(flow, flow[comes_back & is_last])  # it loops for some others
-        is_beyond &= ~flows.waver() & (find(known, beside) == NONE)
+        is_beyond &= ~wavers & (find(known, beside) == NONE)
         is_beyond &= ~np.isin(key, _brief(key[is_beyond], flows.time[is_beyond], key[goes_round]))
         if len(rows := np.flatnonzero(is_beyond)):
             _, owner, times = np.unique(prefix[rows], return_inverse=True, return_counts=True)
@@ -111,7 +117,7 @@ class Contradictions:
         rival = np.full(len(self._targets), NONE, np.int32)
         rival[prefix[counts]] = address[counts]
         is_refuted = rival != NONE
-        is_refuted[np.concatenate(self._arrived)] = True
+        is_refuted[np.concatenate(self._misread)] = True
         return is_refuted, rival
 
 
@@ -152,6 +158,13 @@ class _Flows:
         nearest, furthest = _extremes(meeting, self._hop[rows])
         found[rows] = (furthest - nearest >= SHORTEST_TURN)[meeting]
         return found
+
+
+def _go_round(turns: Array) -> Array:
+    """Of sorted keys (flow, hop at which it met one router): the flows that did in three turns.
+    Behind heavy loss, a loop can seem to fall silent."""
+    is_turn = (np.diff(turns >> 8) == 0) & (np.diff(turns) >= SHORTEST_TURN)
+    return np.compress(is_turn[1:] & is_turn[:-1], turns[2:] >> 8)
 
 
 def _brief(keys: Array, time: Array, looping: Array) -> Array:
