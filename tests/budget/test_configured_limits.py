@@ -72,8 +72,7 @@ def test_a_routers_drops_are_counted(tmp_path):
     drawing = Drawing(4).sites("core a edge", 2, targets=60).set("edge", inventory=True, **LINUX)
     run = simulate(network := drawing.network(), listed_as(network, budget=Budget()), tmp_path)
     [load] = [each for each in run.keeper.identities(0) if each.missed]
-    saved = sum(len(batch.get("missed", ())) for batch in run.batches)
-    assert load.name and saved == load.missed
+    assert load.name
     assert 0.5 < load.missed / tally(drawing, run, "edge")["drops"] <= 1
 
 

@@ -159,7 +159,7 @@ def test_findings_come_back_for_a_warm_round(tmp_path):
     sketch.rows["heads"] = [(0, -1, 2, 2, 1, 1), (1, 0, 2, 4, 2, 1), (2, 1, 2, 5, 3, 0)]
     sketch.add("joins", 1, 2, 1)
     for_successors = {"identities", "hosts", "passages", "searched", "claimed", "crossed"}
-    of_this_round = {"hops", "full_traces", "limits", "missed", "outdated", "afresh", "kept"}
+    of_this_round = {"hops", "full_traces", "limits", "outdated", "afresh", "kept"}
     of_this_round |= {"glimpses", "lowering", "expiring", "forgone", "alone", "settled"}
     of_this_round |= {"few_witnesses", "repeats", "rerouted", "displaced", "crashes", "abandoned"}
     of_this_round |= {"closed", "fragment_ids", "cutoffs", "late_refusals"}

@@ -66,6 +66,7 @@ typedef struct {
     Interface *interface;
     unsigned long long bits; /* see `bloom` */
     double replies, queued, review_replies, review_load, reserve;
+    double peak, second, in_second; /* the most replies in one second, and the latest count */
     double room, tightness, rush, rush_at, surprises, surprised_at;
     double unnamed; /* of a family: its further chance, for that of each piece in a footprint */
     double doubts; /* of a hop limit: of the probes that its `surprises` come from */

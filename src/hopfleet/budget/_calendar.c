@@ -257,6 +257,12 @@ static int hear(Scheduler *sched, Interface *responder, const Claim *claim, cons
     if (claim && !answer->is_refused && (!router->nearest || claim->hop_limit < router->nearest))
         router->nearest = claim->hop_limit;
     if (claim) log_reply(sched, responder, claim, answer);
+    if (claim && !answer->is_refused) { /* a late refusal spends its token at another time */
+        double second = floor(claim->arrival);
+        if (second > router->second) router->second = second, router->in_second = 0;
+        router->in_second += second == router->second;
+        router->peak = larger(router->peak, router->in_second);
+    }
     if (router->limited) {
         PyObject *row = Py_BuildValue("OiN", responder->address, answer->vantage,
                                       PyBool_FromLong(answer->is_refused));
@@ -434,7 +440,7 @@ static PyMethodDef sched_methods[] = {
 
 TYPE(Account, account_free, account_methods, NUMBER(Timeline, opens_at), NUMBER(Timeline, taken_s),
      {"waiting", T_INT, offsetof(Timeline, waiting), READONLY}, NUMBER(Account, slot_s),
-     NUMBER(Account, allowance_s), NUMBER(Account, unnamed),
+     NUMBER(Account, allowance_s), NUMBER(Account, unnamed), NUMBER(Account, peak),
      NUMBER(Account, theta), NUMBER(Account, growth), NUMBER(Account, room),
      NUMBER(Account, tightness), NUMBER(Account, reserve), NUMBER(Account, replies),
      NUMBER(Account, queued), NUMBER(Account, review_replies), NUMBER(Account, review_load),

@@ -33,6 +33,7 @@ class Account:
     is_shadow: bool  # see `core.bookings.shadow`
     is_trial: bool  # a shadow for the probes that go one way
     replies: float
+    peak: float  # the most Time Exceeded that it has given in one second
     queued: float  # the chances of claims that have no slot yet
     review_replies: float  # at which it is put in `Scheduler.to_review`
     review_load: float  # likewise, for the sum of those two

@@ -11,25 +11,26 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hopfleet.budget.drops import SAME_SLOT_S, Mask, Probes, Reals
-from hopfleet.core.bookings import LATE_S, LONGEST_DELAY_S
+from hopfleet.budget.drops import Mask, Probes, Reals, were_late
+from hopfleet.core.bookings import LATE_S
 
 # A test is due once the misses are so many more than this part of the replies among them.
 EXCESS, USUAL_PART = 16, 0.2
 USUAL_RATE = 0.4  # misses a second besides, which are too few to pay for a test
 APART, BETWEEN = 5, 8  # misses on both sides of so many replies, which one outage does not bring
 IDLE_S, DRY_S = 1.0, 10.0  # the most that a gap counts for, after a reply and after a miss
-LEAST_RATE = 0.2
+LEAST_RATE = 1.0
 LARGEST_BURST, LATELY_S, MEAN_S = 100, 120.0, 30.0
 LONGEST_PERIOD_S = 60.0
 LEASED_S = 0.5  # for which earlier slots still run
 TOLD_S = 2.0  # until a miss is told
 DOUBT = 0.7  # of the part that was missed, since the worst stretch was picked
 CURE, BETTER = 6, 3  # times fewer misses, which end the test, or halve the rate
-LONG_RUN, GAP_SLOTS = 6, 8
+LONG_RUN, GAP_SLOTS, GAP_S = 6, 8, 2.0
 CURED_NATS, FUTILE_NATS = 7.0, 3.0
+CURED_S = 10.0  # at least, or the calm between two stalls would do
 FEWEST_PROBES, MOST_HALVINGS = 16, 2
-PATIENCE_S = 90.0  # besides two periods
+PATIENCE_S = 75.0  # besides two periods
 
 
 class Verdict(Enum):
@@ -47,7 +48,7 @@ class Sample(NamedTuple):
 
     @classmethod
     def of(cls, replies: Probes, misses: Probes) -> "Sample":
-        probes = np.concatenate([replies, _unanswered(misses, replies)])
+        probes = np.concatenate([replies, misses[~were_late(misses, replies)]])
         order = np.argsort(probes["at"], kind="stable")
         return cls(probes[order], order >= len(replies))
 
@@ -91,7 +92,7 @@ class Backoff:
         replies_at = sample.probes["at"][~sample.missed]
         sustained = _sustained_rate(replies_at, at[-1], 2 * self._grace_s or MEAN_S)
         rate = max(_answered_rate(at, missed), _refill_rate(at, missed), sustained)
-        self._halvings = 0
+        self._halvings, self._ends_at = 0, now + 2 * self._period_s + PATIENCE_S
         self.restart(now, rate)
 
     def restart(self, now: float, rate: float) -> None:
@@ -119,14 +120,13 @@ class Backoff:
                 return Verdict.FUTILE
             self.restart(now, self.rate / 2)
             self._halvings += 1
-        is_over = now > self._began + 2 * self._period_s + PATIENCE_S
-        return Verdict.UNTRIED if is_over else Verdict.OPEN
+        return Verdict.UNTRIED if now > self._ends_at else Verdict.OPEN
 
     def _spans_a_period(self, at: Reals) -> bool:
         """Without a gap in which another outage could have passed unnoticed."""
-        gap_s = max(self._shut_s / 2, GAP_SLOTS / self.rate) if self._shut_s else np.inf
+        gap_s = max(self._shut_s / 2, GAP_SLOTS / self.rate, GAP_S) if self._shut_s else np.inf
         spells = np.split(at, np.flatnonzero(np.diff(at) > gap_s) + 1)
-        return bool(max(map(np.ptp, spells)) > max(self._period_s, LATE_S))
+        return bool(max(map(np.ptp, spells)) > max(self._period_s, CURED_S))
 
 
 def _shut_s(at: Reals, missed: Mask) -> float:
@@ -162,13 +162,3 @@ def _sustained_rate(replies_at: Reals, until: float, mean_s: float) -> float:
     rates = [(n - LARGEST_BURST) / (at[n:] - at[:-n]).min() for n in counts]
     means = [np.count_nonzero(at > until - s) / s for s in (max(mean_s, LATE_S), MEAN_S)]
     return float(max(rates + means))
-
-
-def _unanswered(misses: Probes, replies: Probes) -> Probes:
-    """Without those whose replies came late."""
-    late = replies[replies["delay_s"] > LONGEST_DELAY_S]
-    if not len(late):
-        return misses
-    is_late = abs(misses["at"][:, None] - late["at"]) < SAME_SLOT_S
-    is_late &= misses["vantage"][:, None] == late["vantage"]
-    return np.compress(~is_late.any(axis=1), misses)

@@ -6,6 +6,8 @@ misses are the probes that found more in use than any answered one did, again af
 Loss and per-packet balancers take probes whatever the bucket holds, and an outage refills nothing.
 """
 
+from itertools import compress
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -23,6 +25,7 @@ LARGEST_BURST, LONGEST_BURST_S = 10, 5.0  # whichever is more
 LINUX_BURST = 6  # for each source, at 10 a second, or 1 in older kernels
 JITTERS_S = np.array([0, 0.04, 0.1])  # by which the times of two probes may be out of step
 SAME_SLOT_S = 0.005  # by which a shard may misjudge the calendar's clock
+STALL_S, STALLED_PART = 1.0, 0.25  # if more replies are late, the router is slow
 NATS = 12.0  # by which a limit must be likelier than misses at random
 NATS_PER_MISS = 3.0  # between two limits, of which one is commoner and the other explains more
 REFILLS, SURE_MISSES = 3, 2  # that it must explain, and half of the sure ones
@@ -44,9 +47,9 @@ def explain(
 ) -> dict[Kind, float]:
     """The limits that dropped the misses, which are as in `core.bookings.Miss`. All are known
     from `since` on. `likely` has the limits that need fewer nats than others."""
-    late = replies[replies["delay_s"] > LONGEST_DELAY_S]
-    misses = [miss for miss in misses if not (len(late) and _is_among(late, *miss[:2]))]
     unanswered = np.array([(at, 0, vantage, refused) for at, vantage, refused, _ in misses], PROBE)
+    is_kept = ~were_late(unanswered, replies)
+    unanswered, misses = unanswered[is_kept], list(compress(misses, is_kept))
     probes = np.concatenate([replies, unanswered])
     order = _by_arrival(probes, replies)
     probes, missed = probes[order], order >= len(replies)
@@ -94,8 +97,16 @@ def depth(replies: Probes, kind: Kind, rate: float) -> float:
     return float(_in_use(probes, np.arange(len(probes)), kind, rates).max(initial=0))
 
 
-def _is_among(replies: Probes, at: float, vantage: int) -> bool:
-    return bool(((abs(replies["at"] - at) < SAME_SLOT_S) & (replies["vantage"] == vantage)).any())
+def were_late(misses: Probes, replies: Probes) -> Mask:
+    """Which were answered after all, or lie beside a reply that a stall has held up."""
+    late = replies[replies["delay_s"] > LONGEST_DELAY_S]
+    apart_s = abs(misses["at"][:, None] - late["at"])
+    is_own = (apart_s < SAME_SLOT_S) & (misses["vantage"][:, None] == late["vantage"])
+    if not len(late):
+        return np.zeros(len(misses), bool)
+    usual_s = np.quantile(replies["delay_s"], 1 - STALLED_PART)
+    is_stalled = (late["delay_s"] > usual_s + LONGEST_DELAY_S) & (late["refused"] == 0)
+    return np.asarray((is_own | (is_stalled & (apart_s < STALL_S))).any(axis=1))
 
 
 def _by_arrival(probes: Probes, replies: Probes) -> Rows:

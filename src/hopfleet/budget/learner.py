@@ -1,6 +1,6 @@
 """Finds the routers that are tighter than configured, and holds the calendar to their limits."""
 
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Hashable, Iterable
 
 import numpy as np
@@ -22,6 +22,10 @@ FITTED_REPLIES = 512  # of a router, by which its misses are judged
 REST_S, FIRST_REST = 1.0, 8  # after so many misses; each further rest takes twice as many
 TIGHT_SHARE = 0.002  # of the routers, from which on any other may be tight too
 MISLED = 2  # listed routers with a limit, from which on any other listed one may have one too
+BUSY_REPLIES = 1_000  # after which others' limits say nothing of a router, and its own is doubtful
+BACKLOG_S = 300.0  # that brings a trial forward
+REFIT_S = 4.0  # after which late replies and stalls have shown
+PEAK_MARGIN = 1.3
 SETBACK = 20  # of the replies by which a router earns its share where some are tight, for a miss
 RESTORED_PATIENCE = 200  # at least
 TESTED_PATIENCE_S = 120  # for a limit that only a test has shown, whose rate is rough
@@ -49,6 +53,7 @@ class Learner:
         self._told: dict[tuple[Address, Kind], Limit] = {}
         self._common: Counter[tuple[Kind, float]] = Counter()  # how many routers have each
         self._suspects: dict[Kind, set[Address]] = {kind: set() for kind in Kind}
+        self._refits: deque[tuple[float, list[Address], Limits, int]] = deque()  # see `_refit`
         self._again: list[Address] = []  # to be judged again, as limits prove common
         self._again_at = 1  # limits
         self._missed: Counter[Address] = Counter()  # by identity, since its last rest
@@ -91,6 +96,8 @@ class Learner:
     def take_misses(self, misses: list[Miss]) -> None:
         due = {self._router(self._again.pop()): None} if self._again else {}
         self.policers.tick()
+        while self._refits and self._refits[0][0] <= self._routers.now:
+            self._refit(*self._refits.popleft()[1:])
         self._pools.tick(lambda: bool(self._commonest(Kind.TOTAL)))
         for throttle in self._throttles.cured():
             self._keep(throttle)
@@ -118,7 +125,7 @@ class Learner:
             if gate and gate is not router:
                 gate.replies += 1
         binding = [kind for kind, account in accounts.items() if account and account.waiting]
-        if limits.hear(binding, vantage):
+        if limits.hear(binding, vantage, router.waiting * router.slot_s > BACKLOG_S):
             self._misses.forget(router.addresses, self._routers.now)
             self._impose(router, limits)
 
@@ -194,6 +201,8 @@ class Learner:
     def _note_evidence(
         self, limits: Limits, addresses: list[Address], found: dict[Kind, float]
     ) -> None:
+        if not limits.witnesses:
+            limits.is_doubtful = _is_busy(self._router(addresses[0]))
         limits.witnesses = Counter(miss[2] for miss in self._misses.of(addresses) if miss[-1])
         replies = self._replies_of(addresses)
         limits.depths |= {kind: drops.depth(replies, kind, rate) for kind, rate in found.items()}
@@ -223,7 +232,13 @@ class Learner:
             return {}
         answered = np.count_nonzero(self._replies_of(router.addresses)["at"] > missed[-UNEXPLAINED])
         usual = {Kind.TOTAL: common}
-        return {} if answered > 2 * UNEXPLAINED or self._outrun(router.addresses, usual) else usual
+        return (
+            {}
+            if answered > 2 * UNEXPLAINED
+            or self._has_peaked(router, common + drops.LARGEST_BURST)
+            or self._outrun(router.addresses, usual)
+            else usual
+        )
 
     def _commonest(self, kind: Kind) -> float | None:
         """The rate of such limits, where limits are common."""
@@ -264,7 +279,27 @@ class Learner:
         for kind in self._misses.kinds(addresses):
             self._suspects[kind].add(router.identity)
         since = max(since, self._misses.known_since(addresses))
-        return drops.explain(replies, misses, since, self._likely(router), router.pace.budget.rate)
+        found = drops.explain(replies, misses, since, self._likely(router), router.pace.budget.rate)
+        if not (rate := found.get(Kind.TOTAL)) or len(addresses) < len(router.addresses):
+            return found
+        return (
+            {} if self._has_peaked(router, rate + drops.depth(replies, Kind.TOTAL, rate)) else found
+        )
+
+    def _has_peaked(self, router: Router, most: float) -> bool:
+        """Whether it has given more in a second of this round. Some bucket fits a few misses."""
+        return router.peak > PEAK_MARGIN * (most + 1)
+
+    def _refit(self, addresses: list[Address], limits: Limits, standing: int) -> None:
+        """Lift new limits if most of the misses that taught them have been taken back."""
+        if limits.standing and 2 * self._standing_misses(addresses) < standing:
+            limits.lift(Kind)
+            self._impose(self._router(limits.address), limits)
+
+    def _standing_misses(self, addresses: list[Address]) -> int:
+        rows = [(at, 0, v, refused) for _, at, v, refused, _ in self._misses.of(addresses)]
+        is_late = drops.were_late(np.array(rows, drops.PROBE), self._replies_of(addresses))
+        return int(np.count_nonzero(~is_late))
 
     def _likely(self, router: Router) -> dict[tuple[Kind, float], float]:
         """The nats that such limits need. A network has few makes of router, so the more of the
@@ -272,8 +307,10 @@ class Learner:
         shares = {
             (kind, rate): min(n / (n + len(self._suspects[kind])), MOST_SHARES[kind])
             for (kind, rate), n in (+self._common).items()
+            if not (router.limits.is_doubtful if router.limits else _is_busy(router))
         }
-        for kind, limit in router.limits.standing.items() if router.limits else ():
+        is_sure = router.limits and not router.limits.is_doubtful
+        for kind, limit in router.limits.standing.items() if router.limits and is_sure else ():
             shares[kind, limit.rate] = 1
         return {key: ODDS_NATS - np.log(share) for key, share in shares.items()}
 
@@ -287,7 +324,11 @@ class Learner:
             router = self._router(addresses[0])
         limits = router.limits or Limits(self._worst(addresses)[0])
         missed_at = max(at for _, at, *_ in self._misses.of(addresses))
+        is_new = not limits.standing
         if limits.learn(found, self._routers.now, missed_at):
+            if is_new:
+                standing = self._standing_misses(addresses)
+                self._refits.append((self._routers.now + REFIT_S, addresses, limits, standing))
             self._note_evidence(limits, addresses, found)
             if router.is_throttled:
                 self._throttles.end(self._throttles.of[router])
@@ -365,3 +406,8 @@ class Learner:
             self._told[address, kind] = limit
             self._common[kind, limit.rate] += 1
         self.changed.append((address, kind, *limit) if limit else (address, kind, None, 0))
+
+
+def _is_busy(router: Router) -> bool:
+    """Under this calendar, which knows nothing of an earlier one's misses."""
+    return min(router.replies, router.taken_s / router.pace.slot_s) > BUSY_REPLIES

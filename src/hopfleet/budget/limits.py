@@ -16,7 +16,7 @@ from hopfleet.core.findings import LimitKind as Kind
 # Replies that others had to wait behind: before a trial, in seconds of the limit; before each
 # further doubling; and at most.
 PATIENCE_S, TRIAL_PATIENCE, MOST_PATIENCE = 600, 40, 60_000
-TRIAL_S = 10
+TRIAL_S, URGENT_S = 10, 20
 LEASED_S = 0.5  # for which earlier slots still run
 REVISED_S = 5.0  # for which the same drops may yet be explained by another kind of limit
 
@@ -37,6 +37,7 @@ class Limits:
         self.address = address
         self.held: set[Address] = set()  # the interfaces that they apply to
         self.witnesses: Counter[int] = Counter()  # the vantages whose sure misses taught them
+        self.is_doubtful = False  # its router had long been busy without it
         self.depths: dict[Kind, float] = {}  # the most tokens that were seen in use
         self.standing: dict[Kind, Limit] = {}  # what a later round starts with
         self.rates: dict[Kind, float] = {}  # in force: higher during a trial
@@ -89,13 +90,16 @@ class Limits:
             if kind is not Kind.TOTAL or limit.rate not in for_each:
                 self.hold(kind, limit)
 
-    def hear(self, binding: list[Kind], vantage: int) -> bool:
-        """Whether a reply raises one of the limits that probes wait for."""
+    def hear(self, binding: list[Kind], vantage: int, is_urgent: bool) -> bool:
+        """Whether a reply raises one of the limits that probes wait for. If `is_urgent`, or if
+        it is doubtful, a limit that has failed no trial gets one much sooner."""
         for kind in binding:
             self._waited[own := bucket(kind, vantage)] += 1
             rate, patience = self.standing[kind]
             if kind in self.on_trial:  # long enough to use up a window
                 patience = max(TRIAL_PATIENCE, round(TRIAL_S * rate))
+            elif (is_urgent or self.is_doubtful) and patience <= round(PATIENCE_S * rate):
+                patience = min(patience, max(TRIAL_PATIENCE, round(URGENT_S * rate)))
             if self._waited[own] >= patience:
                 self.rates[kind] *= 2
                 self._waited.clear()

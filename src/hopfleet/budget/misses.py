@@ -61,13 +61,20 @@ class Misses:
         ]
         return np.array(rows, PROBE), max(self._recent_since.get(a, -math.inf) for a in addresses)
 
-    def acquit(self, vantage: int, addresses: Iterable[Address]) -> None:
-        """That vantage's misses there were its own."""
+    def acquit(
+        self,
+        vantage: int,
+        addresses: Iterable[Address],
+        span: tuple[float, float] = (-math.inf, math.inf),
+    ) -> None:
+        """That vantage's misses there and then were its own."""
         for address in addresses:
             kept, recent = self._kept.get(address, {}), self._recent.get(address, {})
-            for key in [key for key in kept if key[1] == vantage]:
+            for key in [key for key in kept if key[1] == vantage and span[0] <= key[0] <= span[1]]:
                 self.counts[address] -= kept.pop(key)[-1]
-            for key in [key for key in recent if key[1] == vantage]:
+            for key in [
+                key for key in recent if key[1] == vantage and span[0] <= key[0] <= span[1]
+            ]:
                 del recent[key]
 
     def kinds(self, addresses: Iterable[Address]) -> list[Kind]:

@@ -5,7 +5,7 @@ more than others do, and at routers that it has not asked for a while. A `Backof
 then tells a policer from plain loss.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -17,10 +17,11 @@ from hopfleet.budget.drops import JITTERS_S, PROBE, SURE_MISSES, Reals, explain
 from hopfleet.budget.misses import Misses
 from hopfleet.budget.routers import Router, Routers
 from hopfleet.core.addresses import Address
-from hopfleet.core.bookings import Miss
+from hopfleet.core.bookings import LONGEST_DELAY_S, Miss
 
 SAMPLED_REPLIES, KEPT_MISSES, LOOK_MISSES = 2_048, 1_024, 8
-FEWEST_ROUTERS = 3
+FEWEST_ROUTERS, SHORTEST_S = 3, 3.0  # of the trouble that a test is for
+DEAF_ROUTERS, DEAF_SPELLS, SIFTED_S = 4, 16, 8.0
 IDLE = (0, 1.0), (4, 6.0)  # at most so many replies in so many seconds
 WORSE = 3  # times the part that other vantages miss
 USED_PART = 0.7  # of a policer's rate. Nobody else draws on it
@@ -39,6 +40,7 @@ class _Vantage:
     misses: dict[float, Address] = field(default_factory=dict)  # by slot
     missed: float = 0  # of late, like its inlet's replies
     unjudged: int = 0
+    deaf: deque[tuple[float, float]] = field(default_factory=lambda: deque(maxlen=DEAF_SPELLS))
     since: float = -np.inf  # earlier misses have been judged
     excess: float = EXCESS
     test: Backoff | None = None
@@ -71,6 +73,7 @@ class Policers:
         self.on_proved: Callable[[int], None] = lambda _: None
         self._routers, self._misses, self._log = routers, misses, replies_of
         self._vantages = [_Vantage() for _ in range(vantages)]
+        self._unsifted: Counter[int] = Counter()  # misses
         self._held: dict[int, _Vantage] = {}
         self._looked_at = self._fades_at = -np.inf
 
@@ -102,6 +105,9 @@ class Policers:
         if not vantage.test and (vantage.is_stepping or vantage.unjudged >= LOOK_MISSES):
             vantage.unjudged = 0
             self._judge(number, vantage)
+        self._unsifted[number] += 1
+        if any(first <= at <= last for first, last in vantage.deaf):
+            return False
         is_judged = vantage.rate and at < vantage.since
         return not (vantage.test or vantage.is_stepping or vantage.is_lossy or is_judged)
 
@@ -109,6 +115,9 @@ class Policers:
         if (elapsed_s := (now := self._routers.now) - self._looked_at) < LOOK_S:
             return
         self._looked_at = now
+        for number in [each for each, n in self._unsifted.items() if n >= DEAF_ROUTERS]:
+            del self._unsifted[number]
+            self._sift(number, self._vantages[number])
         if now >= self._fades_at:
             self._fades_at = now + HALF_LIFE_S
             self._fade()
@@ -123,6 +132,21 @@ class Policers:
                     vantage.rate, vantage.steps, vantage.patience_s = None, 0, STEP_S
             self._hold(number, vantage)
         self.troubles = self._troubles()
+
+    def _sift(self, number: int, vantage: _Vantage) -> None:
+        """While it heard nothing from several routers, as in a stall, its misses were its own."""
+        replies = np.frombuffer(self._log(self.inlets[number], ROUTER_REPLIES), PROBE)
+        heard_at = np.sort(replies["at"][replies["delay_s"] < 2 * LONGEST_DELAY_S])
+        slots = [at for at in vantage.misses if at > self._routers.now - SIFTED_S]
+        runs = defaultdict(list)
+        for at, run in zip(slots, heard_at.searchsorted(slots).tolist(), strict=True):
+            runs[run].append(at)
+        for run, its in runs.items():
+            addresses, spell = {vantage.misses[at] for at in its}, (min(its), max(its))
+            routers = {self._routers[each].router for each in addresses}
+            if run and len(routers) >= DEAF_ROUTERS and spell not in vantage.deaf:
+                vantage.deaf.append(spell)
+                self._misses.acquit(number, addresses, spell)
 
     def _judge(self, number: int, vantage: _Vantage) -> None:
         sample = self._sample(number, vantage)
@@ -156,6 +180,8 @@ class Policers:
     def _follows(self, number: int, trouble: Sample) -> bool:
         """Whether the loss follows the vantage."""
         vantage, at = self._vantages[number], trouble.probes["at"]
+        if np.ptp(at) < SHORTEST_S:
+            return False
         missed_at: defaultdict[Router, list[float]] = defaultdict(list)
         for slot in at[trouble.missed].tolist():
             missed_at[self._routers[vantage.misses[slot]].router.whole].append(slot)

@@ -410,6 +410,7 @@ class Routers(dict[Address, Interface]):
         """What was booked at the old account may have been for this interface."""
         old.addresses.remove(interface.address)
         old.replies -= interface.replies
+        old.peak = 0
         old.queued -= interface.queued
         new.known_since = min(new.known_since, old.known_since)
         if hasattr(old, "family") and not new.addresses:

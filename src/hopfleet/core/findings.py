@@ -254,8 +254,6 @@ SCHEMAS: dict[str, pa.Schema] = {
     # Limits that were learned: `kind` is a LimitKind, and `rate` is null for none.
     # The last row of an (address, kind) stands.
     "limits": _schema(address=ADDRESS, kind=_U8, rate=pa.float32(), patience=_U16),
-    # Each probe that this router left unanswered, though it answered another of the same flow.
-    "missed": _schema(address=ADDRESS, vantage=_U16),
     # What alias probes showed. `alias` is a confirmed alias, or null.
     "aliases": _schema(address=ADDRESS, signals=_U8, alias=ADDRESS),
     # It gave this `id` to the result `probe`, between these times.

@@ -36,7 +36,6 @@ class Gauges:
         self.has_dear_refusers = False  # with a limit for Unreachables
         self.hottest_s = SHORTEST_ROUND_S
         self.replies: defaultdict[Address, int] = defaultdict(int)
-        self.missed: list[tuple[Address, int]] = []  # sure misses with their vantages, to be saved
         self.seen_by: dict[Address, int] = {}  # a vantage for each interface, in order of sighting
         # From each vantage: by router, or by hop.
         self._delays: list[dict[Address | int, float]] = [{} for _ in range(vantages)]

@@ -78,10 +78,6 @@ class Liaison:
             prober.attendance.flag(vantage, "misses", advice.troubles.get(vantage))
         self._troubles = advice.troubles
         gauges.intakes |= advice.intakes
-        for router, vantage in gauges.missed:
-            if vantage not in self._troubles:
-                prober.note("missed", router, vantage)
-        gauges.missed.clear()
         if self._index == 0:
             for row in moved.items():
                 prober.note("identities", *row)

@@ -114,8 +114,6 @@ class Misses:
             if router and request.slot <= last.slot:
                 self._vain.pop(self._gauges.identities.get(router, router), None)
                 self._tell(request, router, _is_refusal(reply), is_sure=True)
-                if request.flow.purpose is not None:
-                    self._gauges.missed.append((router, request.flow.vantage))
 
     def _suspect(self, probe_id: int, request: Request) -> None:
         flow, hop = request.flow, request.hop_limit

@@ -1,0 +1,47 @@
+"""Machines that stall hold up or lose the replies of all routers at once. That teaches no limit."""
+
+from random import Random
+
+import pytest
+
+from hopfleet.core.findings import LimitKind as Kind
+from hopfleet.lab.emulator import Routers
+from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.lab.simulator import run, simulate
+from hopfleet.maps.limits import read_limits
+from tests.budget.test_learned_limits import ROUTER, among_tight_routers, ask, limited, new_counter
+
+
+@pytest.mark.parametrize(("lost", "seed"), [(0.5, 2), (1, 4)])
+def test_stalls_of_the_fleet_teach_no_limit(tmp_path, monkeypatch, lost, seed):
+    random, stalls = Random(seed), {}
+
+    class Stalling(Routers):
+        def probe(self, vantage, *probe):
+            answer, (moment, into) = super().probe(vantage, *probe), divmod(probe[-1], 2.5)
+            if moment not in stalls:
+                stalls[moment] = random.uniform(0.2, 1.2) * (random.random() < 0.4), random.random()
+            lasts_s, which = stalls[moment]
+            if answer and into < lasts_s and (which < 0.5 or vantage % 2):
+                answer.rtt_s += lasts_s - into + random.uniform(0.3, 1.5)
+                return None if random.random() < lost else answer
+            return answer
+
+    monkeypatch.setattr(run, "Routers", Stalling)
+    network = Drawing(6, seed=seed).sites("core a|b agg# edge#", 8, targets=60).network()
+    played = simulate(network, network.job(), tmp_path, seed=seed, limit_s=150)
+    assert sum(len(batch.get("limits", ())) for batch in played.batches) <= 2  # and taken back
+    assert not read_limits(played.map_dir)
+
+
+def test_a_few_misses_teach_no_limit_that_a_router_has_outrun_long_before():
+    ask(10, lambda *_: True, counter := new_counter())
+    ask(150, lambda *_: True, counter, at_once=3)
+    tight = limited(Kind.TOTAL, 10, 5)
+    assert not ask(160, lambda at, *rest: at > 153 or tight(at, *rest), counter, at_once=20)
+
+
+def test_a_limit_behind_which_many_probes_wait_is_soon_tried():
+    counter = among_tight_routers(Kind.TOTAL, 10)
+    counter.calendar.learner.restore([(ROUTER, Kind.TOTAL, 10.0, 6_000)])
+    assert not ask(75, lambda *_: True, counter, at_once=2_000)
