@@ -53,6 +53,17 @@ Four of the twelve were up for 15 s and down for 15 s. Each absence held their w
 The allowance also leaves an agent that is away once or twice as it was. All these maps are `partial`.
 With agents 80 to 250 ms away as well, it gave 437 s and 93%, against 658 s and 92% at 66c9476b. The distance alone cost 0 to 10%.
 
+## On real processes
+
+The tester's rounds of the same size, with one replica, ran once each, two at a time on four cores. The figures before are the tester's.
+
+| | before, s | after, s |
+|---|--:|--:|
+| calm | 198 | 195 |
+| a queue of 0.25 s | 749 | 219 |
+| four agents up and down for 15 s each | 407 | 297 |
+| clocks that are 10% off, and one that is stepped | 220 | 199 |
+
 ## Open
 
 The 3 s until silence is noticed are most of what is left. Waves that did not wait for their slowest vantage would remove that, and the need to set anyone aside.

@@ -10,7 +10,9 @@ from hopfleet.coordinator.status import troubles
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
 from hopfleet.lab.simulator.agents import AgentProcess
 from hopfleet.lab.simulator.world import Process
+from hopfleet.planner.changes.departures import Departures
 from hopfleet.shard.waits import Waits
+from tests.shard.test_absences import cut_off
 from tests.support.lab import tiny
 from tests.support.scripted import Round
 
@@ -137,3 +139,19 @@ def test_when_all_are_late_none_is_set_aside(tmp_path, monkeypatch, network, cal
     queue(monkeypatch, down_s=1.0, up_s=1.5, vantages=range(4), until_s=100)
     done, told = run(network, tmp_path, 3 * calm_s)
     assert not (told or done.manifest.partial)
+
+
+def test_the_silence_of_a_dead_uplink_is_not_watched_as_a_change_of_route(
+    tmp_path, monkeypatch, network
+):
+    """Each such watch lasts for an outage, one after another."""
+    watched, has_left = set(), Departures.has_left
+
+    def watch(self, sent, result):
+        watched.add(sent.vantage)
+        return has_left(self, sent, result)
+
+    monkeypatch.setattr(Departures, "has_left", watch)
+    cut_off(monkeypatch, {0}, 30, math.inf)
+    done, _ = run(network, tmp_path, 1800)
+    assert done.manifest.missing.vantages.keys() == {"v000"} and 0 not in watched

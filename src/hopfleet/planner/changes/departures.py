@@ -93,8 +93,11 @@ class Departures:
         return {address, *(each.address for arc in arcs for each in arc.interfaces)}
 
     async def _ask(self, sent: Sent, footprint: Footprint) -> Result | None:
-        """None if the same router answers, or nothing can be sent."""
+        """None if the same router answers, or its vantage can send or hear nothing."""
         result = await repeat(self._prober, sent, footprint, ("route", sent.prefix))
+        if result and not result.responder:
+            is_telling = await self._tracer.vantages.was_hearing(sent.again(), result.time)
+            return result if is_telling else None
         if not (result and result.outcome is Outcome.TIME_EXCEEDED):
             return result
         old, new = sent.responder or b"", result.responder or b""
