@@ -63,6 +63,7 @@ Each entry gives a problem, the options that were tried, and their figures at th
 - [The last map as a forecast](last-map-as-forecast.md)
 - [The census and classes from the last map, and the census's tail](warm-census.md)
 - [Repair in place of passes](repair.md)
+- [Finite credit, and repairs that reuse the graph](credit.md)
 - [A network that changes while it runs, and its audit](churn.md)
 - [Finding and naming changes between rounds](monitoring.md)
 - [Where events are numbered and kept](events.md)

@@ -24,3 +24,7 @@ Waves without a bound while the sum stays over 1 would prove lossy links, at min
 
 ## Test
 `test_a_link_is_proved_though_a_quarter_of_the_packets_are_lost_each_way` and `test_a_route_that_flaps_is_no_per_packet_balancer` in `tests/planner/test_proving.py` are expected to fail.
+
+## Since then
+Such rounds end. A proof that loses too much at both ends stops early, and its vantage does not try that pair again. The walk takes the link, which stays `unconfirmed`.
+That vantage's silences get more probes, and one that falls by loss raises no alarm. [Finite credit](../credit.md) has the figures. The links are still not proved.
