@@ -43,8 +43,9 @@ Counted on 90 drawn rounds with holes, refusals and loops that flap, with period
 | five looks, 8 s apart, for each last hop, origin and ending; loops read by their first turn | 5 |
 | and the rules above, with every alarm saved | 0 |
 
-Looks at 0, 40 and 80 s are all in phase with periods of 20 and 40 s. On 60 further seeds one round had two false ends. From reading, those are prefixes that truly loop, behind a loop that flaps, where both loops' results are current. That is open,
-and so are 1 to 3 false links of a loop that flaps, in 3 of those 60 rounds.
+Looks at 0, 40 and 80 s are all in phase with periods of 20 and 40 s. On 60 further seeds one round had two false ends. Of 65 more, all with loops that flap, one had two and six had false links.
+In that one a prefix truly looped further on. Both loops' results were current, so the true last hop passed for a member of the false loop, also for a dark neighbour. That is open.
+A probe that has expired at two addresses, neither of them the last hop, in results that are both current, would have refuted one of the two.
 
 - Probes past a silent end cost no reply, but the budget charges them to a router that may never be heard. Without the flow's last reply that is one account for the origin, of 42 probes a second: 2,000 prefixes added 48 s.
   With it, each last hop has its own. Past 1,000 prefixes of one last hop only a sample is asked.

@@ -8,6 +8,7 @@ from hopfleet.core.probes import Outcome
 from hopfleet.maps import render
 from hopfleet.maps.explain import detailed_route
 from hopfleet.topology.ends import Basis
+from tests.support.known import known_issue
 from tests.support.maps import Sketch, ip, path_of, prefix
 
 
@@ -118,3 +119,13 @@ def test_a_loop_that_loss_has_silenced_is_no_dark_end(tmp_path, turns, reason):
     sketch.add("ends", 0, Ending.DARK, 0, 0, 1 + 2 * turns, 3, Basis.SINGLE)
     sketch.build(tmp_path)
     assert ends_of(tmp_path)[0][0] == reason
+
+
+@known_issue("A loop that comes and goes")
+def test_a_loop_that_comes_and_goes_before_a_lasting_one_is_no_end(tmp_path):
+    sketch = Sketch(1)
+    for turn, path in enumerate([[1, 2, 3, 4, 5, 4, 5], [1, 2, 3, 2, 3, 2, 3]] * 2):
+        sketch.probe(0, 0, path, time=1.7e9 + 50 * turn)
+    sketch.add("ends", 0, Ending.LOOP, 0, 0, 3, 3, Basis.SINGLE)
+    sketch.build(tmp_path)
+    assert ends_of(tmp_path)[0][0] == "unstable"
