@@ -67,8 +67,10 @@ The first form of that test took one lost reply on the way to `c` for its end, a
 All but one of the wrong ones had no other prefix's end in their favour. Keeping the rest as `likely` was weighed, and dropped: a full-size round has enough of them for one to be wrong.
 
 ## Stops
-`disputed` is 4% of a map, nearly all of it one router with two ways in, so it cannot be withheld. Only those are, toward whose two ends and the routers before them no probe drew any reply. Eleven `small` maps had none.
-Counting only the addresses' own replies withheld ends that the planner had ordered by Time Exceeded.
+`disputed` is 4% of a map, nearly all of it one router with two ways in, so it cannot be withheld. Only those are, for which the planner asked the way to one end, down to two hops before it, and no probe toward either drew any reply.
+
+- Counting only the addresses' own replies withheld ends that the planner had ordered by Time Exceeded.
+- Taking routers that all ignore probes for guarded withheld every drawn last hop behind a diamond, though no generated network had such a case. Hence the two nearer probes.
 
 ## A loop behind loss
 Behind two links that lose a quarter of the packets, a loop at hop 11 was published as `dark` at hop 17. A dark end is now `unstable` if its own flow has met that router in three turns up to there. Twice is a router that is passed twice.

@@ -163,3 +163,9 @@ def test_a_witness_that_drops_out_is_replaced_and_no_other_is_owed(monkeypatch):
     count = count_right(Drawing(100).sites("core agg edge", 1, 4))
     assert len(heard) == 1 + constants.MOST_OPINIONS
     assert not count.census.appeals.awaited
+
+
+def test_a_last_hop_with_two_ways_in_that_only_ignores_probes_stands(tmp_path):
+    drawing = Drawing(4, "gw# up# in#").link("in0|in1 a0 a1 edge").link("in2|in3 b0 b1 edge")
+    network = drawing.sites("a1 edge", 1, 3, [Fate.DARK]).network()
+    assert Round(network, network.job(), tmp_path).score.targets.last_hops.share == 1

@@ -44,7 +44,7 @@ def verified_ends(
     prefixes.ending[is_guess] = Ending.AMBIGUOUS
     _withhold(index, is_open := _settle_loops(index), Ending.AMBIGUOUS, index.bases.other)
     prefixes.tree[is_open] = NONE  # nor is it known where its paths turn
-    rival = rival_stops(index, guards.guarded(index.links))
+    rival = rival_stops(index, guards)
     _withhold(index, rival != NONE, Ending.AMBIGUOUS, rival)
     return replace(index, bases=graded(index))
 

@@ -7,6 +7,7 @@ toward both addresses, which say nothing where routers are guarded.
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from hopfleet.core.findings import Ending, Purpose
 from hopfleet.core.probes import Outcome
@@ -19,32 +20,26 @@ from hopfleet.maps.building.compact import AddressBook
 class Guards:
     def __init__(self, book: AddressBook) -> None:
         self._book = book
-        self._is_asked, self._answers = np.zeros((2, len(book) + 1), bool)  # the last is for NONE
+        # By address, and last for NONE: whether the way to it was asked about, and whether any
+        # probe toward it drew a reply. One that only ignores probes has routers answer before it.
+        self.is_sought, self.is_heard = np.zeros((2, len(book) + 1), bool)
 
     def hear(self, hops: pa.Table) -> None:
         """Some of the round's results, in any thread."""
-        hops = hops.select(["target", "outcome"]).filter(to_numpy(hops["purpose"]) == Purpose.ALIAS)
-        target, outcome = self._book.ids(hops["target"]), to_numpy(hops["outcome"])
-        self._is_asked[target] = True
-        self._answers[target[outcome != Outcome.UNANSWERED]] = True
-
-    def guarded(self, links: ix.Links) -> Array:
-        """By address: whether no probe toward it drew any reply, nor toward any before it."""
-        is_deaf = (self._is_asked & ~self._answers)[:-1]
-        before, deaf = (
-            np.bincount(links.far, k, len(is_deaf)) for k in (None, is_deaf[links.near])
-        )
-        guarded: Array = is_deaf & (before > 0) & (before == deaf)
-        return guarded
+        is_to_router = to_numpy(hops["purpose"]) == Purpose.ALIAS
+        hops = hops.select(["target", "outcome", "step"]).filter(is_to_router)
+        target = self._book.ids(hops["target"])
+        self.is_sought[target[to_numpy(pc.equal(hops["step"], "census").fill_null(False))]] = True
+        self.is_heard[target[to_numpy(hops["outcome"]) != Outcome.UNANSWERED]] = True
 
 
-def rival_stops(index: ix.Index, is_guarded: Array) -> Array:
+def rival_stops(index: ix.Index, guards: Guards) -> Array:
     """By prefix, another end of its tree that may lie past its own, or else NONE."""
     prefixes, router, links = index.prefixes, index.addresses.router, index.links
     ends = index.onward.key[index.onward.far == NONE]
     rows = np.flatnonzero((prefixes.tree != NONE) & (prefixes.last_hop != NONE))
     reached = rows[prefixes.ending[rows] == Ending.REACHED]
-    rows = rows[is_guarded[prefixes.last_hop[rows]] & (prefixes.ending[rows] < Ending.LOOP)]
+    rows = rows[~guards.is_heard[prefixes.last_hop[rows]] & (prefixes.ending[rows] < Ending.LOOP)]
     rows = rows[~np.isin(prefixes.tree[rows], prefixes.tree[reached])]
     keys = ix.pair_key(prefixes.tree[rows], prefixes.last_hop[rows])
     sites, site = np.unique(keys, return_inverse=True)
@@ -60,7 +55,8 @@ def rival_stops(index: ix.Index, is_guarded: Array) -> Array:
     pairs, ways = rows_under(inward, own)
     is_level[pairs[find(inward, ix.pair_key(other[pairs], ix.low(inward[ways]))) != NONE]] = True
 
-    is_rival = is_guarded[other] & (router[own] != router[other]) & ~is_level
+    is_guarded = (guards.is_sought[own] | guards.is_sought[other]) & ~guards.is_heard[other]
+    is_rival = is_guarded & (router[own] != router[other]) & ~is_level
     by_site, rivals = (np.full(len(each), NONE, np.int32) for each in (sites, prefixes.key))
     by_site[owners[is_rival]] = other[is_rival]
     rivals[rows] = by_site[site]

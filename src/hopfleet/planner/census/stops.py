@@ -325,6 +325,12 @@ class Stops:
                 break
             responder = (await ask(way, hop)).responder
             self._silences[own.vantage, address, hop] += -math.inf if responder else 1
+            if self._silences[own.vantage, address, hop] == 1:
+                # For the map's builder: a router that ignores probes, or a guard well before it?
+                for at in range(hop - 1, max(hop - 1 - constants.SHORT_LOOK, 0), -1):
+                    nearer = await prober.probe(flow.again(), at, [], ("census", "guard"))
+                    if not nearer or nearer.responder:
+                        break
             if responder == address and way.arrival:
                 return _Way.NO_FURTHER
             if way.routers.get(hop) == opinion.address:
