@@ -15,6 +15,8 @@ from tests.budget.test_guesses import all_fast, keeper_of_a_large_network
 from tests.budget.test_hubs import scattered
 from tests.budget.test_overruns import tally
 from tests.budget.test_vicinities import hub
+from tests.support.lab import tiny
+from tests.support.weather import flapping_routes
 
 
 def behind_chains():
@@ -44,9 +46,9 @@ def test_its_drops_end_and_the_next_round_spares_it(tmp_path, draw):
         replace(job, settings=Settings(seed=1)),
         {"make_keeper": keeper_of_a_large_network},
     )
-    first = simulate(network, job, tmp_path / "first", limit_s=75, **options)
+    first = simulate(network, job, tmp_path / "first", limit_s=90, **options)
     overruns_s = first.counters.overrun_times["at_s"] - first.counters.began_s
-    assert (overruns_s > 45).sum() < 0.1 * len(overruns_s)  # pieces that it has yet to find
+    assert (overruns_s > 60).sum() < 0.1 * len(overruns_s)  # pieces that it has yet to find
     shared = [row[0] for row in read_limits(first.map_dir) if row[1] == SHARED_LIMIT]
     assert {network.router_of(each) for each in shared} == set(drawing.routers("hub"))
     second = simulate(network, job, tmp_path / "second", first.map_dir, limit_s=30, **options)
@@ -57,3 +59,9 @@ def test_its_drops_end_and_the_next_round_spares_it(tmp_path, draw):
 def test_loss_pools_nothing(tmp_path):
     network = Drawing(4, loss=0.15).sites("core agg# edge#", 30, targets=3).network()
     assert not read_limits(simulate(network, network.job(), tmp_path, limit_s=120).map_dir)
+
+
+def test_nor_do_routes_that_come_and_go(tmp_path):
+    network, conditions = flapping_routes(tiny(13, agents=6, prefixes=250, origins=12))
+    run = simulate(network, network.job(), tmp_path, conditions=conditions, limit_s=200)
+    assert SHARED_LIMIT not in [row[1] for row in read_limits(run.map_dir)]

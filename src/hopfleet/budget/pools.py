@@ -24,6 +24,7 @@ IDLE_S, JITTER_S = 1.0, 0.1  # without a reply
 LOOKED_BACK, MOST_FACES = 12, 4  # replies, of so many addresses of an identity
 RATED_S, UNSEEN = 2.0, 1.3  # a pool's rate is so many times what its known pieces answered then
 REPLAYED_S = 10.0  # in which a replay may yet explain a tight router's misses
+RETURN_S = 10.0
 GATHERING_S = 20.0  # for which further pieces join a test
 APART_S, SUSPECT_S = 0.3, 12.0  # between the two misses that make a suspect
 FEWEST = 3  # identities that missed while idle
@@ -40,6 +41,7 @@ class _Test:
     pool: Pool
     began: float
     least: float  # of its rate, if it has members that were never idle
+    released: float = 0.0  # when, to see whether the misses return
     before: dict[Address, Pool | None] = field(default_factory=dict)  # its members' pools
 
 
@@ -149,6 +151,8 @@ class Pools:
 
     def _conclude(self, test: _Test) -> None:
         routers, pool = self._routers, test.pool
+        if test.released:
+            return self._confirm(test)
         suspects = self._throttles.untested(self._suspects)
         more = [a for a in suspects if a not in test.before and (test.least or a in self._idle)]
         if more and routers.now < test.began + GATHERING_S:
@@ -156,15 +160,34 @@ class Pools:
         verdict = test.backoff.verdict(self._throttles.sample([*test.before]), routers.now)
         if 2 * sum(bool(routers[each].router.limits) for each in test.before) > len(test.before):
             self._end(test.before)  # limits of their own would end their misses too
+        elif verdict is Verdict.CURED and test.least:
+            self._keep(test)
         elif verdict is Verdict.CURED:
-            self._changed += [(each, SHARED_LIMIT, pool.rate, pool.number) for each in test.before]
-            self._tight += [pool] * (not test.least)
-            self._end({})
+            test.released = routers.now
+            routers.pool(test.before)
         elif verdict is not Verdict.OPEN or test.backoff.rate < test.least / 2:
             self._throttles.fail([*test.before], test.backoff)
             self._end(test.before)
         elif pool.rate != test.backoff.rate:
             self._hold(test)
+
+    def _confirm(self, test: _Test) -> None:
+        """A route that was withdrawn for a while seems cured too, and a false tight pool would
+        stall the round. So it stands only if the misses return as soon as it is lifted."""
+        since = dict.fromkeys(test.before, test.released)
+        missing = [a for a in since if self._missed_at.get(a, -np.inf) > test.released]
+        is_back = self._throttles.sample([*since], since).trouble()
+        if is_back and len(missing) >= max(FEWEST, len(since) / 3):
+            self._tight.append(test.pool)
+            self._keep(test)
+        elif self._routers.now > test.released + RETURN_S:
+            self._throttles.fail([*since], test.backoff)
+            self._end({})
+
+    def _keep(self, test: _Test) -> None:
+        pool = test.pool
+        self._changed += [(each, SHARED_LIMIT, pool.rate, pool.number) for each in test.before]
+        self._end(dict.fromkeys(test.before, pool))
 
     def _hold(self, test: _Test) -> None:
         test.pool.rate = test.backoff.rate
