@@ -5,7 +5,7 @@ import pytest
 from hopfleet.events.render import headline
 from hopfleet.lab.emulator import Change, Kind, Transient
 from hopfleet.lab.emulator.drawing import Drawing
-from hopfleet.lab.emulator.tables import Quirk
+from hopfleet.lab.emulator.tables import Quirk, Source
 from hopfleet.lab.simulator import Incident, Mishap
 from tests.monitor.scenes import FOR_GOOD_S, Scene, backbone, next_round, with_spare
 
@@ -61,6 +61,13 @@ def test_either_ends_address_shows_that_a_link_works(answers, tmp_path):
     assert (event.kind, event.may_be_idle) == (
         ("link_unused", False) if answers == "B" else ("link_down", True)
     )
+
+
+def test_a_loopback_that_is_routed_round_a_link_proves_no_failure(tmp_path):
+    drawing = backbone("core A B M C").reroute("A B M C", "A X C", FOR_GOOD_S)
+    scene = Scene(answering(drawing).set("B M", source=Source.LOOPBACK), tmp_path)
+    (watch := scene.watch()).change(scene.drain("A B"))
+    assert [each.may_be_idle for each in watch.run(90) if each.is_outage] == [True]
 
 
 def test_a_drained_bundle_is_unused(tmp_path):

@@ -197,7 +197,8 @@ class Inspections:
             (bool(passing) and self._visits.has_answered(site.far))
             or await self._have_lost_their_routes(site, visits)
         )
-        health = Health.BROKEN if is_gone or (is_turned and site.is_on_link) else Health.UNTOLD
+        is_turned &= site.is_on_link and not self._may_be_loopback(site)
+        health = Health.BROKEN if is_gone or is_turned else Health.UNTOLD
         is_passable = any(follows_near(each, each.end) for each in visits)
         return Finding(health, is_passable, is_gone, is_gone or any(it.hops for it in visits))
 
@@ -238,6 +239,16 @@ class Inspections:
         controls = await self._visits.pay([next(met, usual)])
         least = min(max(each.top for each in visits) + 2, at.hop - 1 - site.gap)
         return any(it.answered_at or it.end >= least > 1 for it in controls)
+
+    def _may_be_loopback(self, site: Site) -> bool:
+        """The route to one follows the metrics. Unless its router answers from other addresses
+        too, or the link's other end is known, nothing tells it from a link's own."""
+        wires, far = self._wires, self._baseline.id(site.far)
+        if far == NONE or any(share_a_link(it, site.far) for it in self.addresses_of(site.near)):
+            return False
+        onward, into = {*wires.after(far)}, wires.far[wires.at(far)[0]]
+        is_passed = any(not onward.isdisjoint(each.ids.values()) for each in site.courses)
+        return not is_passed and bool((into == far).all())
 
     def _takes_sibling(self, site: Site, course: Course) -> bool:
         baseline, far = self._baseline, self._baseline.id(site.far)

@@ -10,8 +10,9 @@ from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import Baseline, FlowHop, Hops
 from hopfleet.monitor.sentinels import TICK_S
 from hopfleet.planner.probing import Flow, Prober, Unsent
+from hopfleet.topology.trace import LONGEST_PATH
 
-BEYOND = 8  # hops past a router's usual place, at which a visit gives up
+BEYOND = 8  # hops past a router's usual place, that a greeting may go
 MOST_WAIT_S = 10.0  # for those that a tight router holds up
 GREETED_AT_ONCE, GREETINGS_S = 4, (0.0, 5.0, 60.0)  # before each try
 PROHIBITED = 1, 5  # codes of an Unreachable that a filter sends
@@ -29,20 +30,28 @@ class Visit:
     hops: Hops = field(default_factory=dict)
     answered_at: int = 0  # the hop limit
     refusal: Result | None = None
-    is_endless: bool = False
 
     @property
     def top(self) -> int:
         return max(self.hops, default=0)
 
     @property
+    def loops(self) -> bool:
+        """A router may answer two hops in a row without one."""
+        return any(
+            hop - first > 1 and it == self.hops[first]
+            for hop, it in self.hops.items()
+            for first in self.hops
+        )
+
+    @property
     def end(self) -> int:
         """Where it was answered or fell silent, since a router may ignore it. Or else 0."""
-        return self.answered_at or (self.top + 1) * (not (self.refusal or self.is_endless))
+        return self.answered_at or (self.top + 1) * (not (self.refusal or self.loops))
 
     @property
     def lacks_route(self) -> bool:
-        return self.is_endless or bool(self.refusal and self.refusal.code not in PROHIBITED)
+        return self.loops or bool(self.refusal and self.refusal.code not in PROHIBITED)
 
 
 class Visits:
@@ -96,11 +105,11 @@ class Visits:
 
         first = max(usual - gap - 1, 1)
         try:
-            for hop in range(first, usual + BEYOND):
+            for hop in range(first, LONGEST_PATH):
                 if await ends_at(hop) or hop > max(visit.top, first - 1) + gap + visit.is_patient:
                     break
-            else:
-                visit.is_endless = True
+                if visit.loops:
+                    break
             if not (visit.hops or visit.answered_at or visit.is_patient):
                 return False
             # Its way may be shorter, or end early.
