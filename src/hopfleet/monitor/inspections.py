@@ -86,6 +86,7 @@ class Inspections:
             return is_back or any(map(crosses, visits))
 
         asked = [Visit(at, site.far, is_patient=not n) for n, at in enumerate(flow_hops)]
+        asked += self._visits.across(site.near, site.far) * (not has_sibling)
         if is_thorough:
             ends = self._mates(site) if has_sibling else self._further_addresses(site)
             asked += [Visit(flow_hops[0], each, is_patient=False) for each in ends]
@@ -102,6 +103,7 @@ class Inspections:
                 *product(self._spread(others, FURTHER), either.values()),
             )
             asked = [Visit(at, to, method, False) for at, (to, method) in further]
+            asked += self._visits.across(site.near, site.far)
             visits += await self._visits.pay(asked, site.gap, crosses)
         if works():
             return Finding(Health.WORKS, is_passable=True, is_heard=True)

@@ -27,6 +27,7 @@ class Visit:
     method: Method = Method.ICMP
     is_patient: bool = True  # or else its first silence ends it, since those take turns
     wait_s: float = 0.0  # for a reply from just past a router that was heard
+    number: int | None = None  # of its flow; a new one by default
     hops: Hops = field(default_factory=dict)
     answered_at: int = 0  # the hop limit
     refusal: Result | None = None
@@ -58,11 +59,18 @@ class Visits:
     def __init__(self, prober: Prober, asker: Asker, baseline: Baseline) -> None:
         self._prober, self._asker, self._baseline = prober, asker, baseline
         self._answering: set[int] = set()  # routers
+        self._crossed: dict[frozenset[int], Visit] = {}  # the last to end across two routers
         self._numbers = count(baseline.flows.random.getrandbits(16))
 
     def has_answered(self, address: Address) -> bool:
         """Whether its router has ever answered one of this monitor's Echo Requests."""
         return not self._answering.isdisjoint(self._baseline.routers([address]))
+
+    def across(self, near: Address, far: Address) -> list[Visit]:
+        """One that has crossed between their routers, anew. Behind a wide balancer, few do."""
+        if not (it := self._crossed.get(frozenset(self._baseline.routers([near, far])))):
+            return []
+        return [Visit(it.flow_hop.at(it.answered_at), it.address, it.method, False, 0.0, it.number)]
 
     async def greet(self, met: Iterable[tuple[Sequence[FlowHop], Address]]) -> None:
         """A router's silence tells only if it is known to answer. Agents may come late."""
@@ -117,6 +125,9 @@ class Visits:
             while unheard - heard > 1:
                 await ends_at(hop := (heard + unheard) // 2)
                 heard, unheard = (hop, unheard) if hop in visit.hops else (heard, hop)
+            ends = self._baseline.routers([visit.hops.get(visit.answered_at - 1), visit.address])
+            if len(ends) == 2:
+                self._crossed[frozenset(ends)] = visit
             if visit.answered_at > 2 and visit.answered_at - 2 not in flow.results:
                 await ends_at(visit.answered_at - 2)
             return True
@@ -125,7 +136,9 @@ class Visits:
 
     def _flow_of(self, visit: Visit) -> Flow:
         sender = self._baseline.sender.item(visit.flow_hop.vantage)
-        return Flow(sender, visit.method, visit.address, next(self._numbers) & 0xFFFF, purpose=None)
+        if visit.number is None:
+            visit.number = next(self._numbers) & 0xFFFF
+        return Flow(sender, visit.method, visit.address, visit.number, purpose=None)
 
     async def _ask(self, visit: Visit, flow: Flow, hop: int) -> bool:
         """Return whether it was sent."""
