@@ -5,6 +5,7 @@ from dataclasses import replace
 import pytest
 from msgspec import structs
 
+from hopfleet.budget.routers import Routers
 from hopfleet.core.findings import SHARED_LIMIT
 from hopfleet.core.job import Settings
 from hopfleet.lab.emulator.drawing import Drawing
@@ -54,6 +55,14 @@ def test_its_drops_end_and_the_next_round_spares_it(tmp_path, draw):
     second = simulate(network, job, tmp_path / "second", first.map_dir, limit_s=30, **options)
     asked = tally(drawing, second, "hub")
     assert asked["requests"] > 100 and asked["drops"] <= 0.01 * asked["requests"]
+
+
+def test_a_calm_round_tests_no_pool(tmp_path, monkeypatch):
+    pooled = []
+    monkeypatch.setattr(Routers, "pool", lambda _, pools: pooled.extend(pools))
+    network = tiny(3, agents=6, prefixes=100)
+    simulate(network, network.job(), tmp_path, limit_s=40)
+    assert not pooled
 
 
 def test_loss_pools_nothing(tmp_path):

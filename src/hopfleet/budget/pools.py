@@ -75,8 +75,8 @@ class Pools:
         self._routers.pool(members)
 
     def take(self, miss: Miss) -> None:
-        address, at, *_ = miss
-        if (router := self._routers[address].router).name or router.limits:
+        address, at, *_, is_sure = miss  # a wrong guess leaves unsure ones at any idle router
+        if not is_sure or (router := self._routers[address].router).name or router.limits:
             return
         logs = [
             self._log(self._routers[each], LOOKED_BACK) for each in router.addresses[:MOST_FACES]
