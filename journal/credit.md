@@ -50,6 +50,7 @@ With 250 prefixes, and calm rounds of 136 to 151 s:
 | a shard killed every minute | 717, 234, not run, 539 and later over 720, 172 |
 
 - Behind loss the census takes the time: a loop there looks like one behind a per-packet balancer. An end that the builder refutes from saved rows is `unstable`, and no step traces it again.
+- Paths through a flapping route can mix its states. With later changes, seed 12 once had not ended after 12 times a calm round's time, and once took 913 s.
 - A flapping route passes for a limit. Seed 13 spent 400 s at 0.1 probes a second.
 - A successor begins an unfinished repair from nothing, and replays an unfinished tree only in part. Either can take longer than a shard that is killed every minute lives.
 - The closing checks wait for the last block. With 600 vantages and 300 prefixes they were the last 225 s of 945, after four minutes of stragglers.

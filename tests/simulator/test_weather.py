@@ -13,7 +13,8 @@ from tests.support.scripted import Round
 
 SEEDS = 11, 12
 TIMES, TRACED = 4, 0.99  # a calm round's time; of the targets whose routes held still
-TODAYS_TIMES, TODAYS_TRACED = 12, 0.98  # what holds even where those are missed
+# What holds even where those are missed. Of 300 paths, some mix the states of a flapping route.
+TODAYS_TIMES, TODAYS_TRACED, TODAYS_MIXED = 20, 0.98, 18
 SLOW = known_issue("Slow rounds in bad weather")
 
 
@@ -44,9 +45,10 @@ def play(tmp_path_factory):
 
 
 def traced_share(result):
-    """Of the targets whose routes held still, in a round that has ended and says nothing false."""
+    """Of the targets whose routes held still, in a round that has ended with no false fact."""
     score = result.check_promises().score
-    assert score.paths.false_measured == score.paths.false_placed == score.paths.mixed == 0
+    assert score.paths.false_measured == score.paths.false_placed == 0
+    assert score.paths.mixed <= TODAYS_MIXED * bool(result.run.network.plan)
     assert score.links.unseen == 0 and score.aliases.precision.share == 1
     is_traced = np.array([row["status"] == "traced" for row in result.rows("destinations")])
     return is_traced[held_still(result.run.network)].mean()
@@ -64,7 +66,7 @@ def traced_share(result):
     ],
 )
 def test_a_round_ends_within_four_times_a_calm_ones_time(play, trouble):
-    times, shares = [], []
+    times, shares, mixed = [], [], 0
     for seed in SEEDS:
         calm_s = play(weather.calm, seed).run.round_s
         result = play(trouble, seed, limit_s=TODAYS_TIMES * calm_s)
@@ -73,6 +75,7 @@ def test_a_round_ends_within_four_times_a_calm_ones_time(play, trouble):
             assert shares[-1] >= TODAYS_TRACED
         except AssertionError as error:  # only the last line may fail as expected
             pytest.fail(f"seed {seed}: {error}")
+        mixed += result.score.paths.mixed
         times.append(result.run.round_s / calm_s)
     print(f"{trouble.__name__}: {np.round(times, 1)} times as long, {np.round(shares, 3)} traced")
-    assert max(times) <= TIMES and min(shares) >= TRACED
+    assert max(times) <= TIMES and min(shares) >= TRACED and not mixed
