@@ -17,6 +17,7 @@ Each entry gives a problem, the options that were tried, and their figures at th
 - [Proving routers apart, in place of capping all that share a /48](positions.md)
 - [An account for all that may lie in one place](vicinities.md)
 - [Learning a limit only from drops](limits-from-drops.md)
+- [Testing a limit by asking less](asking-less.md)
 - [Where a tight router lies](placing-tight-routers.md)
 - [Tight routers among fast ones](tight-routers-among-fast-ones.md)
 - [Probes that rest on one guess](one-guess-one-trial.md)
