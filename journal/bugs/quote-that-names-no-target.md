@@ -14,6 +14,7 @@ It names the flow, and not the hop limit. Matching by elimination was worked thr
 
 So the hop limit went into the payload length, which even a bare IPv6 header has. The agent takes the oldest awaited probe with that target, length and flow label (or port, if the label was erased).
 A SYN must carry no data, since a reset would acknowledge it and spoil the tag. It gets empty options, which give only 11 lengths. A quote that fits SYNs to two hops is dropped; the repeats that prove a silence go to one hop, and are matched.
+A quote of only the IPv6 header whose flow label was erased on the way is still dropped. The emulator's useless quotes, whose routers count as silent, now end inside that header.
 Probes grow by 2 bytes a hop. `test_a_quote_without_a_tag_finds_its_flow_and_hop_limit`.
 
 ## Test

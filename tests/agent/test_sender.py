@@ -63,7 +63,11 @@ def test_a_reply_that_came_during_a_pause_is_a_hop_with_its_true_rtt():
 
 def test_silence_is_unanswered_whatever_else_arrives():
     result, counters, _ = after_a_pause(
-        lambda probe: [b"", time_exceeded(probe[:44]), time_exceeded(probe[:47] + b"\0")]
+        lambda probe: [
+            b"",
+            time_exceeded(probe[:39]),
+            time_exceeded(probe[:47] + bytes([probe[47] ^ 1])),
+        ]
     )
     assert result.outcome == Outcome.UNANSWERED
     assert [counters[name] for name in ("malformed", "unmatchable", "foreign")] == [1, 1, 1]

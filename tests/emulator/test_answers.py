@@ -174,14 +174,15 @@ def test_the_agent_reads_from_odd_packets_what_the_simulator_is_told():
         read = [replies.parse(packet, source, KEY) for packet in packets]
         matched = [reply for reply in read if isinstance(reply, replies.Reply) and reply.tag == 77]
         assert len(matched) == (0 if quirks == Quirk.USELESS_QUOTE else answer.copies)
+        assert quirks != Quirk.USELESS_QUOTE or set(read) == {replies.Discard.UNMATCHABLE}
         assert len(read) == answer.copies + 3 * (quirks == Quirk.STRAYS)
         assert is_identity(answer.responder) == (quirks != Quirk.ANONYMOUS)
         for reply in matched:
             for field in "outcome", "responder", "code", "quoted_hop_limit", "reply_hop_limit":
                 assert getattr(reply, field) == getattr(answer, field)
             assert quirks or reply.mpls_labels == answer.mpls_labels
-    undealt = Quirk.LOWERS_FIRST | Quirk.HOSTS_EXPIRE | Quirk.REFUSES_UNUSED
-    assert met == ~(Quirk.FORWARDS_EXPIRED | undealt)
+    undealt = Quirk.LOWERS_FIRST | Quirk.HOSTS_EXPIRE | Quirk.REFUSES_UNUSED | Quirk.CONNECTED
+    assert {*met} == {*Quirk} - {Quirk.FORWARDS_EXPIRED, *undealt}
 
 
 def test_the_router_after_one_that_forwards_expired_packets_answers_twice():

@@ -28,7 +28,7 @@ def write_replies(probe: bytes, answer: Answer, quirks: int, salt: int) -> list[
     quoted = quote(probe, answer.label, answer.quoted_hop_limit)
     kind, body = error[0], error[1] + quoted
     if quirks and quirks & (Quirk.SHORT_QUOTE | Quirk.USELESS_QUOTE):
-        lengths = (68, 48) if quirks & Quirk.SHORT_QUOTE else (44, 40, 0)
+        lengths = (68, 48) if quirks & Quirk.SHORT_QUOTE else (39, 24, 0)
         body = body[: 4 + lengths[salt % len(lengths)]]
     elif answer.mpls_labels:
         fault = salt % 5 if quirks & Quirk.BAD_EXTENSION else None

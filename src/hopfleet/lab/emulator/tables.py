@@ -59,7 +59,7 @@ class Quirk(IntFlag):
     ZEROES_LABEL = 2
     ANONYMOUS = 4  # answers from an address that other routers use too
     SHORT_QUOTE = 8  # but long enough to hold the transport header
-    USELESS_QUOTE = 16
+    USELESS_QUOTE = 16  # it ends before the probe's destination does
     BAD_EXTENSION = 32  # wrong RFC 4884 lengths
     DUPLICATES = 64
     SLOW = 128
