@@ -129,7 +129,9 @@ class _Spending:
         self._fleet, self._sent, self._since = fleet, 0, 0.0
 
     def check(self) -> None:
-        now, probers = self._fleet.world.now, [k.holder.shard.prober for k in self._fleet.shards]
+        now, shards = self._fleet.world.now, [k.holder.shard for k in self._fleet.shards]
+        if not (probers := [each.prober for each in shards if isinstance(each, Shard)]):
+            return  # stand-ins have no credit
         sent = sum(each.sent for each in probers)
         waits = (k.waiting or k.attendance.is_outage or not k.lessor.alive for k in probers)
         if sent != self._sent or any(waits):
