@@ -65,10 +65,10 @@ class Contradictions:
         hashes = hashed(flow_hashes(hops), to_numpy(hops["vantage"]))
         flow = find(distinct(hashes[is_last]), hashes)
         rows = np.flatnonzero((flow != NONE) & counts)
-        self._read(hops.take(rows), flow[rows], is_last[rows])
+        self._read(hops.take(rows), flow[rows], is_last[rows], hops)
 
-    def _read(self, hops: pa.Table, flow: Array, is_last: Array) -> None:
-        """Those of the flows that have met their prefix's last hop."""
+    def _read(self, hops: pa.Table, flow: Array, is_last: Array, whole: pa.Table) -> None:
+        """Of the `whole`, those of the flows that have met their prefix's last hop."""
         prefix, vantage, outcome = (to_numpy(hops[k]) for k in ("prefix", "vantage", "outcome"))
         ending, address = self._endings[prefix], self._book.ids(hops["responder"])
         is_target = to_numpy(pc.equal(hops["responder"], hops["target"]).fill_null(False))
@@ -87,7 +87,10 @@ class Contradictions:
         is_other = flows.has_expired & ~is_last & ~is_target & self._book.is_identity[address]
         comes_back = flows.come_back()
         goes_round, key = is_other & comes_back, ix.pair_key(prefix, address)
-        is_known = np.where(goes_round, is_loop & ~self._outdated.covers(hops), flows.past <= 0)
+        loops_there = np.isin(flow, flow[comes_back & is_last])
+        is_one_loop = loops_there & ~np.isin(flow, flow[flows.have_switched()])
+        is_member = is_loop & (is_one_loop | ~self._outdated.covers(hops))
+        is_known = np.where(goes_round, is_member, flows.past <= 0)
         is_known &= is_other
         beside = ix.pair_key(self._last_ids[prefix], address)
         self._known.append(known := distinct(beside[is_known]))
@@ -95,10 +98,14 @@ class Contradictions:
         # go round a loop by other links, and so may this one in its first turn.
         is_beyond = is_other & (flows.past > 0) & (is_own | (ending != Ending.REACHED) & ~is_loop)
         is_beyond &= ~is_loop | (flows.past >= SHORTEST_TURN) | flows.have_switched()
-        is_beyond &= is_own | ~np.isin(flow, flow[comes_back & is_last])  # it loops for some others
+        is_beyond &= is_own | ~loops_there  # it loops for some others
         is_beyond &= ~wavers & (find(known, beside) == NONE)
         is_beyond &= ~np.isin(key, _brief(key[is_beyond], flows.time[is_beyond], key[goes_round]))
         if len(rows := np.flatnonzero(is_beyond)):
+            # Any flow may have shown that a passing loop's router lies nearer than the last hop.
+            nearest = self._nearest(whole, hops["responder"].take(rows), vantage[rows])
+            rows = rows[nearest > hop[rows] - np.maximum(flows.past[rows], SHORTEST_TURN)]
+        if len(rows):
             _, owner, times = np.unique(prefix[rows], return_inverse=True, return_counts=True)
             near = np.flatnonzero(np.isin(flow, flow[rows]))
             is_stray = refuted_replies(hops.take(near))[near.searchsorted(rows)]
@@ -106,6 +113,16 @@ class Contradictions:
             rows = rows[flows.past[rows].argsort(kind="stable")]
             self._beyond.append(key[rows])
             self.is_doubted[prefix[rows]] = True
+
+    def _nearest(self, hops: pa.Table, responders: pa.ChunkedArray, vantages: Array) -> Array:
+        """The nearest hop at which each has sent that vantage a Time Exceeded."""
+        is_met = pc.is_in(hops["responder"], responders.unique())
+        met = hops.filter(pc.and_(is_met, pc.equal(hops["outcome"], Outcome.TIME_EXCEEDED.value)))
+        views = ix.pair_key(to_numpy(met["vantage"]), self._book.ids(met["responder"]))
+        keys = distinct(views << 8 | to_numpy(met["hop_limit"]))
+        wanted = ix.pair_key(vantages, self._book.ids(responders)) << 8
+        nearest: Array = keys[keys.searchsorted(wanted)] & 0xFF
+        return nearest
 
     def rivals(self, router: Array) -> tuple[Array, Array]:
         """By prefix: whether its end is contradicted, and the furthest router from beyond it."""
