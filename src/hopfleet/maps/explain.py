@@ -94,7 +94,8 @@ def _add_delays(index: ix.Index, cells: Array, hops: list[DetailedHop]) -> int |
     rivals_ms: dict[int, float] = {}  # by the hop at which each part ends
     untimed = set()
     for before, column in pairwise([NONE, *columns.tolist()]):
-        key = link_key(router[cells[before]], cells[column], np.array(column - before - 1))
+        near = cells[column if before == NONE else before]  # the last cell may be no address
+        key = link_key(router[near], cells[column], np.array(column - before - 1))
         rows = out[(keys == key) & (before != NONE)]
         if not len(rows) or UNKNOWN in cells[before + 1 : column]:
             start_ms, end_ms = 0.0 if before == NONE else hops[before].rtt_ms, hops[column].rtt_ms
