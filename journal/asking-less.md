@@ -32,6 +32,7 @@ It differs from [the ladder](limits-from-drops.md) in that nothing stands until 
 | Testing a whole family | routers that merely lie in one place got each other's limits | one identity, or a pool |
 | Any clean stretch as a cure | flapping routes got limits, as the planner idles through the next outage | a whole period without a gap, and 10 s at least |
 | Halving with no deadline, down to 0.2 a second | a flapping network stood still for 400 s | one deadline, and 1 a second at least |
+| Keeping every cure | withdrawn origins gave routers that still answered others limits of 1.4 to 13 a second | a cure of under 80 misses is lifted once, and stands only if they return |
 | Pools of all addresses that keep missing | 30 routers of 10 a second came to share 4.5 | busy ones join only at about the default budget, and tight pools end where limits are common |
 | Pools only of those that missed three times while idle | too few pieces, so the test was futile or the rate a fifth of the truth | all suspects, and more join for 20 s |
 | Letting a pool's rate grow while probes wait | it overran the router again within a minute | it grows between rounds |

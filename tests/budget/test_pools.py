@@ -73,4 +73,4 @@ def test_loss_pools_nothing(tmp_path):
 def test_nor_do_routes_that_come_and_go(tmp_path):
     network, conditions = flapping_routes(tiny(13, agents=6, prefixes=250, origins=12))
     run = simulate(network, network.job(), tmp_path, conditions=conditions, limit_s=200)
-    assert SHARED_LIMIT not in [row[1] for row in read_limits(run.map_dir)]
+    assert not read_limits(run.map_dir)

@@ -83,16 +83,17 @@ class Backoff:
     def __init__(self, sample: Sample, trouble: Sample, now: float) -> None:
         at, missed = trouble.probes["at"], trouble.missed
         self.vantages = np.unique(trouble.probes["vantage"][missed])
+        self.misses = int(missed.sum())  # that called for it
         self.lost = 0.0  # misses for each reply that came all the same
         self.odds = float(missed.sum() / (~missed).sum())
         # A window may stay shut for so long, and a flapping route may work for so long.
         self._shut_s, open_s = _shut_s(at, missed), np.diff(at[missed]).max()
-        self._period_s = min(self._shut_s + open_s, LONGEST_PERIOD_S)
-        self._grace_s = self._period_s if self._shut_s else 0.0
+        self.period_s = min(self._shut_s + open_s, LONGEST_PERIOD_S)
+        self._grace_s = self.period_s if self._shut_s else 0.0
         replies_at = sample.probes["at"][~sample.missed]
         sustained = _sustained_rate(replies_at, at[-1], 2 * self._grace_s or MEAN_S)
         rate = max(_answered_rate(at, missed), _refill_rate(at, missed), sustained)
-        self._halvings, self._ends_at = 0, now + 2 * self._period_s + PATIENCE_S
+        self._halvings, self._ends_at = 0, now + 2 * self.period_s + PATIENCE_S
         self.restart(now, rate)
 
     def restart(self, now: float, rate: float) -> None:
@@ -126,7 +127,7 @@ class Backoff:
         """Without a gap in which another outage could have passed unnoticed."""
         gap_s = max(self._shut_s / 2, GAP_SLOTS / self.rate, GAP_S) if self._shut_s else np.inf
         spells = np.split(at, np.flatnonzero(np.diff(at) > gap_s) + 1)
-        return bool(max(map(np.ptp, spells)) > max(self._period_s, CURED_S))
+        return bool(max(map(np.ptp, spells)) > max(self.period_s, CURED_S))
 
 
 def _shut_s(at: Reals, missed: Mask) -> float:

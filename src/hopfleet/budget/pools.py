@@ -15,7 +15,7 @@ from hopfleet.budget._calendar import Interface
 from hopfleet.budget.backoff import TOLD_S, Backoff, Verdict
 from hopfleet.budget.drops import PROBE
 from hopfleet.budget.routers import Pool, Routers
-from hopfleet.budget.throttles import LOOK_S, Throttles
+from hopfleet.budget.throttles import LOOK_S, RETURN_S, Throttles
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import Miss
 from hopfleet.core.findings import SHARED_LIMIT, LimitRow
@@ -24,7 +24,6 @@ IDLE_S, JITTER_S = 1.0, 0.1  # without a reply
 LOOKED_BACK, MOST_FACES = 12, 4  # replies, of so many addresses of an identity
 RATED_S, UNSEEN = 2.0, 1.3  # a pool's rate is so many times what its known pieces answered then
 REPLAYED_S = 10.0  # in which a replay may yet explain a tight router's misses
-RETURN_S = 10.0
 GATHERING_S = 20.0  # for which further pieces join a test
 APART_S, SUSPECT_S = 0.3, 12.0  # between the two misses that make a suspect
 FEWEST = 3  # identities that missed while idle

@@ -19,6 +19,7 @@ SAMPLED_REPLIES = 2_048
 LEAST_SURE = 6
 MOST = 0.9  # of the misses, which make a limit one for that vantage or for Unreachables
 PIECES_PART = 1.0  # misses for each reply
+CONVINCING_MISSES, RETURN_S = 80, 10.0  # a cure of fewer is confirmed by lifting it
 LOOK_S = 1.0
 FIRST_TESTS, RECENT_TESTS = 2, 15
 LOSS_MARGIN, MOST_LOST = 1.6, 1.0
@@ -31,6 +32,7 @@ class Throttle:
     kind: Kind
     backoff: Backoff
     part: float  # of the probes at its gate, which the limit counts
+    released: float = 0.0  # when, to see whether the misses return
     gate: Account = field(default_factory=Account)
     held: list[Router] = field(default_factory=list)
 
@@ -90,9 +92,16 @@ class Throttles:
             sample = self.sample(throttle.addresses)
             if throttle.kind is Kind.UNREACHABLES:
                 sample = sample.only(sample.probes["refused"] != 0)
-            if (verdict := throttle.backoff.verdict(sample, now)) is Verdict.OPEN:
+            if throttle.released:
+                verdict = self._confirm(throttle, sample)
+                if verdict is Verdict.OPEN:
+                    continue
+            elif (verdict := throttle.backoff.verdict(sample, now)) is Verdict.OPEN:
                 is_usual = throttle.backoff.odds < self.usual(throttle.addresses)
                 (self.end if is_usual else self._hold)(throttle)
+                continue
+            elif verdict is Verdict.CURED and throttle.backoff.misses < CONVINCING_MISSES:
+                throttle.released, throttle.gate.slot_s = now, 0
                 continue
             self.end(throttle)
             if verdict is Verdict.CURED:
@@ -100,6 +109,13 @@ class Throttles:
                 yield throttle
             else:
                 self.fail(throttle.addresses, throttle.backoff)
+
+    def _confirm(self, throttle: Throttle, sample: Sample) -> Verdict:
+        """A route that was withdrawn for a while seems cured too. A limit's misses return."""
+        if sample.only(sample.probes["at"] > throttle.released).excess() >= EXCESS / 2:
+            return Verdict.CURED
+        is_over = self._routers.now > throttle.released + RETURN_S + throttle.backoff.period_s
+        return Verdict.UNTRIED if is_over else Verdict.OPEN
 
     def fail(self, addresses: list[Address], test: Backoff) -> None:
         self._futile.update(addresses)
