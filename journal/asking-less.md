@@ -9,7 +9,7 @@ All figures here are from virtual time, one run for each seed, and rounds vary b
 |---|---|---|
 | 100 in each 10 s | 2,573 and 1,676 | 193 to 397, and 0 |
 | the same, sliding | 2,963 and 2,049 | 132 to 421, and 0 |
-| 30 in each 5 s | 5,005 and 4,655 | 188 and 0 |
+| 30 in each 5 s | 5,005 and 4,655 | 405 to 849, and 0 to 35 |
 | 2 a second, burst 50 | 6,938 and 0 | 286 to 785, and 0 |
 | 12 Unreachables in each 10 s | 1,252 and 1,159 | 504 to 825, and 0 in three seeds, 260 in the fourth |
 | six routers with windows, each seldom run out | 1,916 and 2,821 | 448 to 785, and 0 to 119 |
