@@ -27,7 +27,7 @@ Considered, and not built:
 | a failed member of a bundle became `link_unused` at its review | behind a wide balancer, the two traced flows met no sibling | the map's siblings count too, unless they have lost their flows |
 | an emptied link's address passed for gone | it was reached by a shorter way, and its router ignores Echo Requests | a trace ends early only at a router from which the flows go on as before |
 | a changed provider gave `link_down` | the route to the origin's addresses had moved too | toward one origin, only an address that has gone is proof |
-| a second failure was absorbed as idle (3 of 66 failures) | the first lay on the same paths | a link is idle only if most of its paths have no branch across it that avoids all open events |
+| a second failure was absorbed as idle (3 of 67 failures) | the first lay on the same paths | a link is idle only if most of its paths have no branch across it that avoids all open events |
 | a drained link was "surely" down | its far address was a loopback, whose route follows the metric | being turned aside counts only for an address that is shown to be a link's own |
 | a drained hub's links were down | 1 flow in 15 crosses each | a probe that has crossed is remembered and repeated |
 
@@ -44,7 +44,7 @@ Virtual time. `python -m tests.monitor.test_model_of_links drawn 7000 7049`, on 
 | `link_down` for a working link that no probe could show to work | 337 |
 | for one that some probe could have | 5 |
 
-With those cures three of the five were gone, and the other seeds were not run again. All four misses are of links into a loopback. In the three that were looked at, the near router seems to pass for one with a neighbour whose link works.
+With those cures three of the five were gone, and the other seeds were not run again. All four misses are of links into a loopback. In the two that were looked at, the near router seems to pass for one with a neighbour whose link works.
 Four seeds of `small` with 300 prefixes had 91 changes, all 53 failures named, and 4 such false events. Those led to the last two cures, and were not run again.
 
 Many links that work stay `link_down` with `may_be_idle`: 40% of the drawn routers ignore probes, and without subnet routes nothing crosses a drained router's exits.
