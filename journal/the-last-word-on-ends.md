@@ -28,7 +28,9 @@ Replies from further away that are not from beyond had to be told apart. Each ru
 | an address seen before the last hop toward any prefix that ends there | the same, with few samples |
 | an address that came back in a flow, if all its replies lie within 40 s | a passing loop |
 | up to two replies that eight later repeats refuted | the same |
-| for a loop, its members in results that are not outdated | its own turns |
+| for a loop, its members in results that are not outdated, or in a flow that met no other loop | its own turns |
+| an address that the vantage has met no further away than the last hop | a passing loop that left one reply |
+| a reply from before its flow first met the last hop, if no link leads on from that | a way that got shorter, into the same router |
 
 What failed:
 - Sharing "it came back, so it is a loop's" among the prefixes of one last hop. One prefix that truly loops then cleared all its neighbours' false ends.

@@ -53,7 +53,7 @@ Three replies for each last hop and view, and for its first 16 prefixes behind a
 The census alone had 2 wrong ends in 4,800 behind branches that differ by three hops. In both, the true last hop had answered toward that prefix, and other prefixes ended there.
 
 - A dark end: three vantages' few probes past the router before it all took short branches. The last look now sends up to 144 probes to each of the next three hops, for ends that few share and whose router has wavered.
-  If a last hop answers furthest, the prefix is traced again, once. Budget identities could not be used to tell the two routers apart, as they join a balancer's branches.
+  If a last hop answers furthest, the prefix is traced again. A lone prefix's repair can miss it too, so this is repeated until its repairs run out. Budget identities could not be used to tell the two routers apart, as they join a balancer's branches.
 - A late refusal: eight probes at the refuser's nearer hop all missed the other branch, and silences at the top hop counted for steady. After such silences the nearer hop is asked 32 times.
 
 A rule in the builder was weighed and not built. Its rows equal those of a last hop with two ways in, one on each branch.

@@ -51,6 +51,7 @@ class Contradictions:
         self._outdated = Outdated(found, len(job.targets))
         none = np.zeros(0, np.int64)
         self._beyond = [none]  # keys (prefix, address), the furthest last
+        self._passed = [none]  # those of them whose flow had met the last hop by then
         self._known = [none]  # keys (last hop, address before it or in its loop)
         self._misread = [none]  # prefixes whose target has answered after all, or that loop
         # By prefix, as far as its own part's results tell. The last is for NO_PREFIX.
@@ -112,6 +113,9 @@ class Contradictions:
             rows = rows[~is_stray | (times[owner] > STRAYS)]
             rows = rows[flows.past[rows].argsort(kind="stable")]
             self._beyond.append(key[rows])
+            met_at = np.full(len(flow), np.inf)
+            np.minimum.at(met_at, flow[is_last], flows.time[is_last])
+            self._passed.append(key[rows[met_at[flow[rows]] < flows.time[rows] + QUICK_S]])
             self.is_doubted[prefix[rows]] = True
 
     def _nearest(self, hops: pa.Table, responders: pa.ChunkedArray, vantages: Array) -> Array:
@@ -124,13 +128,15 @@ class Contradictions:
         nearest: Array = keys[keys.searchsorted(wanted)] & 0xFF
         return nearest
 
-    def rivals(self, router: Array) -> tuple[Array, Array]:
+    def rivals(self, router: Array, links: ix.Links) -> tuple[Array, Array]:
         """By prefix: whether its end is contradicted, and the furthest router from beyond it."""
         beyond, known = np.concatenate(self._beyond), np.concatenate(self._known)
         prefix, address = ix.high(beyond), ix.low(beyond)
         known = ix.pair_key(router[ix.high(known)], router[ix.low(known)])
         last, other = router[self._last_ids[prefix]], router[address]
         counts = (other != last) & ~np.isin(ix.pair_key(last, other), known)
+        # One that leads nowhere, and came only later, is the end of a way that has got shorter.
+        counts &= np.isin(last, router[links.near]) | np.isin(beyond, np.concatenate(self._passed))
         rival = np.full(len(self._targets), NONE, np.int32)
         rival[prefix[counts]] = address[counts]
         is_refuted = rival != NONE

@@ -33,7 +33,7 @@ def verified_ends(
     prefixes.ending[unheard], prefixes.last_hop[unheard] = Ending.INCONCLUSIVE, NONE
     may_pass, is_due = _may_pass(prefixes, found), are_due(found, len(prefixes.key))
     if is_timed or cancelled:
-        is_refuted, rival = contradictions.rivals(index.addresses.router)
+        is_refuted, rival = contradictions.rivals(index.addresses.router, index.links)
         _withhold(index, is_refuted | is_due[:-1] & may_pass, Ending.UNSTABLE, rival)
         prefixes.tree[prefixes.ending == Ending.UNSTABLE] = NONE
     if cancelled:  # these keep the last router that has answered so far

@@ -41,7 +41,6 @@ class Closing:
         self._window = Turnstile(self._prober.tasks, constants.BULK_WINDOW)
         self._wavering: set[Address] = set()  # seen with others, behind per-packet branches
         self._last_hops: set[Address] = set()
-        self._tried: set[int] = set()  # prefixes that a rare branch has had traced again
         self.read(saved)
         if closed := saved.get("closed"):
             prefix, time = map(to_numpy, closed.columns)
@@ -170,8 +169,6 @@ class Closing:
         context, prober, end = self._context, self._prober, self._context.ends.get(prefix)
         if not (end and end.ending is Ending.DARK and end.last_hop in self._wavering):
             return
-        if prefix in self._tried:  # the other may be its own router's address
-            return
         flow = context.flows.steady(end.vantage, prefix, 0)
         flow.number, flow.purpose = self._flow.item(prefix), Purpose.SAMPLE
         hops, heard = range(end.hop + 1, end.hop + 2 + constants.SHORT_LOOK), list[Result]()
@@ -186,7 +183,6 @@ class Closing:
         furthest = max(heard, key=lambda each: each.hop_limit, default=None)
         # The budget's identities are no guide here, as they join a balancer's branches.
         if furthest and end.last_hop != furthest.responder in self._last_hops:
-            self._tried.add(prefix)
             prober.note("outdated", prefix, furthest.id)
 
     async def _is_steady(self, sent: Sent, reply: Result) -> bool:
