@@ -57,3 +57,6 @@ The census alone had 2 wrong ends in 4,800 behind branches that differ by three 
 - A late refusal: eight probes at the refuser's nearer hop all missed the other branch, and silences at the top hop counted for steady. After such silences the nearer hop is asked 32 times.
 
 A rule in the builder was weighed and not built. Its rows equal those of a last hop with two ways in, one on each branch.
+
+Three repairs of one lone prefix all missed its last hop. From reading: where the other branches end before the top hop, no second router shows there, so the view is patchy but not fickle, and only the very next hop was asked often.
+The two after it now get 16 probes each, and that prefix is traced.

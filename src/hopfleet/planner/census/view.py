@@ -407,6 +407,8 @@ class View:
             tries = max(least, min(record.tries(missing), constants.MOST_TRIES))
         most = self._horizon(trace) - top
         wanted = dict.fromkeys(range(1, look + 1), 1.0) | {1: tries}
+        if is_rare and is_uneven:  # the other branches may end before it, and so show no router
+            wanted |= dict.fromkeys(range(2, 2 + constants.SHORT_LOOK), constants.MOST_TRIES)
         if self._is_fickle:  # each probe draws its branch, past a silent router too
             if is_uneven:  # and few take the long one, past however many
                 wanted = dict.fromkeys(range(1, constants.LONG_LOOK + 1), constants.MOST_TRIES)
