@@ -41,7 +41,7 @@ It differs from [the ladder](limits-from-drops.md) in that nothing stands until 
 
 ## Cost
 
-A calm round starts no test. `internet` at `small`, before and after the test for routers and vantages:
+A round of `plain` at `small` started one test, of a vantage, which was futile after 5 s. `internet` at `small`, before and after the test for routers and vantages:
 
 | seed | seconds | probes | drops at tight routers |
 |---|---|---|---|

@@ -82,8 +82,8 @@ class Policers:
         return {number: it.rate for number, it in self._held.items() if it.rate}
 
     def _troubles(self) -> dict[int, str]:
-        lossy = (number for number, it in enumerate(self._vantages) if it.is_lossy)
-        return dict.fromkeys(lossy, "it loses replies that other vantages get") | {
+        """A lossy vantage is not named: one behind a per-packet balancer looks the same."""
+        return {
             number: f"only about {rate:g} replies a second get in, so it is slowed"
             for number, rate in self.rates.items()
         }
