@@ -156,7 +156,7 @@ class Proving:
     def __init__(self, prober: Prober, inventory: Iterable[Router] = ()) -> None:
         self.proven: set[Pair] = set()
         self.doubted: set[Pair] = set()  # seen by a flow that takes several paths, and not proven
-        self.unheard: set[Pair] = set()  # not proven, as too many replies were lost on the way
+        self.unheard: Counter[Pair] = Counter()  # proofs that lost too many replies on the way
         self._lossy_from: set[tuple[int, Address]] = set()  # their ends, with the vantage
         self._lossy_vantages: set[int] = set()
         self.lasted: set[Gap] = set()  # gaps that some flow has met again after an outage's time
@@ -328,7 +328,8 @@ class Proving:
                 return True  # its silence may be one branch's, and another answer there
             self._doubt(pair, flow, near_hop)
             return False
-        if pair in self.unheard and {(vantage, pair[0]), (vantage, pair[1])} <= self._lossy_from:
+        is_lost = self.unheard[pair] >= constants.STRIKES
+        if is_lost and {(vantage, pair[0]), (vantage, pair[1])} <= self._lossy_from:
             return False
         if pair not in self._failures:
             return True
@@ -501,7 +502,7 @@ class Proving:
                 self._lossy_after[near.address] = far.address
             views = {(flow.vantage, each) for each in pair[:2]}
             if _is_lossy(near, far, is_expected=not views.isdisjoint(self._lossy_from)):
-                self.unheard.add(pair)
+                self.unheard[pair] += 1
                 self._lossy_from |= views
                 self._lossy_vantages.add(flow.vantage)
                 break
@@ -587,7 +588,7 @@ class Proving:
     def _add_proven(self, pair: Pair) -> None:
         self.proven.add(pair)
         self.doubted.discard(pair)
-        self.unheard.discard(pair)
+        self.unheard.pop(pair, None)
         near, far, gap = pair
         self._into.setdefault(far, {})[pair] = None
         if far not in self._nearest or gap < self._nearest[far][0]:
