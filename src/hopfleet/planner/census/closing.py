@@ -9,6 +9,7 @@ import math
 from functools import partial
 
 import numpy as np
+import pyarrow.compute as pc
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import RECHECK, Ending, Findings, Purpose
@@ -41,6 +42,7 @@ class Closing:
         self._window = Turnstile(self._prober.tasks, constants.BULK_WINDOW)
         self._wavering: set[Address] = set()  # seen with others, behind per-packet branches
         self._last_hops: set[Address] = set()
+        self._looked = set(pc.list_flatten(saved["searched"]["keys"]).to_pylist())
         self.read(saved)
         if closed := saved.get("closed"):
             prefix, time = map(to_numpy, closed.columns)
@@ -84,12 +86,16 @@ class Closing:
         some = some if end and end.ending is Ending.DARK else some[:0]
 
         async def watch() -> None:
-            for n, prefix in enumerate(few):
-                left = LOOKS - 1 - n
+            """Each look is saved, since a shard may live for less long than all of them take."""
+            keys = [hash((self._kind.item(alike[0]), due, n)) for n in range(LOOKS)]
+            first = sum(key in self._looked for key in keys)
+            for n, prefix in enumerate(few[first:]):
+                left = LOOKS - 1 - first - n
                 await prober.until(max(began + n * APART_S, due - left * APART_S))
                 await self._look(prefix, 1 if left else constants.SHORT_LOOK, changes)
                 if changes:
                     return
+                prober.note("searched", [keys[first + n]])
 
         async def ask(prefix: int) -> None:
             await prober.until(outages.closing(self._since.item(prefix)))
