@@ -42,7 +42,8 @@ class Closing:
         self._window = Turnstile(self._prober.tasks, constants.BULK_WINDOW)
         self._wavering: set[Address] = set()  # seen with others, behind per-packet branches
         self._last_hops: set[Address] = set()
-        self._looked = set(pc.list_flatten(saved["searched"]["keys"]).to_pylist())
+        searched = saved.get("searched")
+        self._looked = set(pc.list_flatten(searched["keys"]).to_pylist() if searched else ())
         self.read(saved)
         if closed := saved.get("closed"):
             prefix, time = map(to_numpy, closed.columns)
