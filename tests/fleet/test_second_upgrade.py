@@ -1,5 +1,6 @@
-"""Maps and state directories of the second and third releases open whole, and go on."""
+"""Maps and state directories of the second, third and fifth releases open whole, and go on."""
 
+import time
 from collections import Counter
 from contextlib import ExitStack
 
@@ -13,7 +14,7 @@ from tests.fleet.test_upgrade import MAP, assert_good_map, known_part, records
 from tests.support.released import unpack
 
 
-@pytest.fixture(params=["second", "third"])
+@pytest.fixture(params=["second", "third", "fifth"])
 def site(tmp_path, request):
     with ExitStack() as stack:
         yield Site(tmp_path, stack, Network.load(unpack(tmp_path, request.param) / "network"))
@@ -40,6 +41,7 @@ def test_a_finished_state_keeps_its_maps_and_runs_the_next_round(site):
 
 
 def test_an_interrupted_warm_round_is_finished_with_every_saved_result(site):
+    began = time.time()
     site.run(*MAP, "--routers=routers.csv", "--state=interrupted")
     assert_good_map(site, version(site) + 1, site.directory / "map")
 
@@ -51,5 +53,5 @@ def test_an_interrupted_warm_round_is_finished_with_every_saved_result(site):
     saved = counted(records(receipts[: receipts.rindex("\n")]))
     assert saved.total() > 1000
     hops = pq.read_table(site.directory / "out" / "hops.parquet").to_pylist()
-    assert not saved - counted(row for row in hops if row["time"] is None)
-    assert any(row["time"] for row in hops)
+    assert not saved - counted(row for row in hops if (row["time"] or 0) < began)
+    assert any((row["time"] or 0) > began for row in hops)

@@ -21,6 +21,8 @@ from hopfleet.net import Method
 RELEASED = Path(__file__).parents[1] / "data" / "messages.json"
 # Agents of the last release carry on when these are refused.
 WITHDRAWN = "swap", "revocations"
+# These may hold kinds of event that it cannot read. CHANGELOG.md says how to upgrade.
+WIDENED = ["events.Event.kind", "events.Monitoring.open", "events.Monitoring.totals"]
 
 
 def shape(kind, structs):
@@ -91,7 +93,7 @@ def test_the_messages_have_only_grown_since_the_last_release():
     assert len(released["messages"]) > 80
     for name, part in product(WITHDRAWN, ("request", "reply")):
         released["messages"].pop(f"{name} {part}", None)
-    assert not breaches(released, current())
+    assert [each.split()[0] for each in breaches(released, current())] == WIDENED
 
 
 @pytest.mark.parametrize(
