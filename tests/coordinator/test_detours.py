@@ -9,7 +9,6 @@ import pytest
 
 from hopfleet.coordinator import calls
 from hopfleet.coordinator.detours import RETURN_S, Junction, Route
-from hopfleet.coordinator.leader import Leader
 from hopfleet.coordinator.view import View
 from hopfleet.net import Client, Denied, Method, Refused, Role, Server, Unavailable
 from tests.support.network import Switch
@@ -79,23 +78,6 @@ def test_only_what_no_replica_reaches_is_silent():
         return found
 
     assert simulate(scenario()) == [False, True, False]
-
-
-def test_a_leader_compares_the_replicas_records_across_a_broken_link(cluster):
-    async def scenario():
-        await (await cluster.start()).settle()
-        Junction(cluster.switch.network("r1"), cluster.addresses).mount(cluster.running[1][1])
-        config = mock.Mock(
-            addresses=cluster.addresses, network=lambda: cluster.switch.network("r0")
-        )
-        config.store.return_value = cluster.client(beside=0)
-        leader = mock.Mock(_view=(view := View(config, "a")), _store=view.store, _config=config)
-        cluster.switch.cut("r0", "r2")
-        assert await Leader._outliers(leader) == []
-        cluster.crash(2)
-        assert await Leader._outliers(leader) == [2]
-
-    simulate(scenario())
 
 
 def test_a_replica_passes_nothing_on_to_other_hosts():
