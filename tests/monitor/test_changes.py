@@ -13,6 +13,7 @@ from hopfleet.lab.emulator.tables import Fate, Hashed, Source
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
 from hopfleet.lab.simulator.watch import Watch
 from tests.monitor.scenes import FOR_GOOD_S, Scene, backbone, with_spare
+from tests.support.known import known_issue
 
 
 def diamond():
@@ -41,6 +42,11 @@ FAILURES = {
     "into a diamond that ends in a loopback": (
         lambda: diamond().set("B", source=Source.LOOPBACK),
         "A p",
+    ),
+    "out of a diamond into a loopback": pytest.param(
+        lambda: diamond().set("B", source=Source.LOOPBACK),
+        "p B",
+        marks=known_issue("A failed link out of a diamond"),
     ),
     "out of a diamond of listed routers into a loopback": (
         lambda: diamond().set("B", source=Source.LOOPBACK).set("p q", inventory=True),
@@ -167,6 +173,12 @@ def test_a_link_returns_after_a_map_that_lacks_it(source, tmp_path):
     assert not watch.run(60)
     watch.change(scene.mend("A B"))
     assert scene.told(watch.run(70)) == ["link_up A B"]
+
+
+@known_issue("A link that a better route has emptied")
+def test_a_new_link_is_no_failure_of_those_that_it_relieves(tmp_path):
+    scene = Scene(with_spare().set("X B", echoes=True), tmp_path, down="A B")
+    assert not [each for each in scene.told(scene.watch().run(90)) if "link_down" in each]
 
 
 def test_a_link_that_a_new_one_may_have_emptied_is_not_said_to_have_failed(tmp_path):
