@@ -79,6 +79,7 @@ Each entry gives a problem, the options that were tried, and their figures at th
 - [CPU for each probe](cpu.md)
 - [What the fleet costs besides planning](what-the-fleet-costs.md)
 - [Where a full-size round's time goes](where-the-time-goes.md)
+- [The new layout](layout.md)
 - [The profile `internet`](the-internet-profile.md)
 - [What 600 agents cost, and what broke at that size](scale.md)
 - [Dividing the targets among shards](division-among-shards.md)

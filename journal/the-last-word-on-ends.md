@@ -76,3 +76,8 @@ All but one of the wrong ones had no other prefix's end in their favour. Keeping
 
 ## A loop behind loss
 Behind two links that lose a quarter of the packets, a loop at hop 11 was published as `dark` at hop 17. A dark end is now `unstable` if its own flow has met that router in three turns up to there. Twice is a router that is passed twice.
+
+## The pinned round
+
+With the closing looks and the other fixes since 66c9476b, the round in `tests/simulator/test_costs.py` went from 154 to 188 s. Its probes stayed at 70,700, and its hot load went from 1,803 to 1,759.
+Its pin moved from 125 s with a slack of a half to 188 s with a slack of a quarter.

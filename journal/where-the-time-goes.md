@@ -71,4 +71,7 @@ Per cent of the machines' cores over those 58 minutes. Sending is the kernel's t
 - **Stalls of a machine become routers' limits.** In the spells when 2 to 8% of replies took over 0.5 s, busy routers that had dropped nothing were held to a median of 20 a second, and some stayed so for 40 minutes. A last hop of 17,000 replies got its limit from about a dozen unanswered probes and 100 late replies.
   A real fleet has such stalls, so this is a bug and no accident of the test.
 
+The audit of the cancelled map found no false last hop, link or alias, and 4 false silent hops in wrongly inferred paths. The largest last hop had given 2.2 replies a prefix.
+Of the traced targets, 0.15% were `likely`, and all of those were right. Such loops are now settled by probes or else `ambiguous`, which may cost a large round its gate of 99.9%.
+
 The phases' ends and the long tail still need a round that ends. These machines cannot give a round that counts, unless the emulator gets cores that nobody else uses.

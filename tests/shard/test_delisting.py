@@ -53,10 +53,11 @@ def test_a_router_that_is_listed_in_mid_round_stays_whole(listed):
         caught_up(keeper)
 
 
-def test_a_successor_takes_a_listed_routers_learned_limit_out_of_the_map():
+@pytest.mark.parametrize(("listed", "is_lifted"), [(10, True), (20, False)])
+def test_a_successor_lifts_a_learned_limit_only_if_the_listed_one_is_as_low(listed, is_lifted):
     saved = to_findings({"limits": [(EDGE, LimitKind.TOTAL, 10.0, 0)]})
-    keeper = Keeper(listing((BIG, EDGE), rate=20), EPOCH, 0.0, [saved])
-    assert (EDGE, LimitKind.TOTAL, None, 0) in advice(keeper).limits
+    keeper = Keeper(listing((BIG, EDGE), rate=listed), EPOCH, 0.0, [saved])
+    assert ((EDGE, LimitKind.TOTAL, None, 0) in advice(keeper).limits) == is_lifted
 
 
 @pytest.mark.parametrize("evidence", [[], links([EDGE], addresses("e", 2))])
