@@ -73,7 +73,9 @@ class Context:
         self.bulk = Turnstile(self.prober.tasks, constants.BULK_WINDOW)
         self.second_looks = Pool(self.random, self.identities)
         self.streams = itertools.count(1)
-        self.hearing = Hearing(self.prober, self.flows, self.vantages, self.router, self.leading_on)
+        self.hearing = Hearing(
+            self.prober, self.flows, self.vantages, self.router, self.leading_on, self.reviewed
+        )
 
     def router(self, address: Address) -> Address:
         return self.identities.get(address, address)

@@ -57,7 +57,7 @@ class Census:
         self.vantages.on_reply = self.appeals.hear
         is_resumed = self._inherited.ends and "searched" in saved
         rows = saved["searched"].column(0).to_pylist() if is_resumed else ()
-        self._context.reviewed = {key for keys in rows for key in keys}
+        self._context.reviewed.update(key for keys in rows for key in keys)
 
     @property
     def ended(self) -> int:

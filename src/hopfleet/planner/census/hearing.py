@@ -42,9 +42,11 @@ class Hearing:
         vantages: Vantages,
         router: Callable[[Address], Address],
         leading_on: Container[Address],
+        reviewed: Container[int],
     ) -> None:
         self._prober, self._flows, self._random = prober, flows, flows.random
         self._vantages, self._router, self._leading_on = vantages, router, leading_on
+        self._reviewed = reviewed  # the keys of what a predecessor has finished
         self._heard: dict[Ending, set[int]] = {kind: set() for kind in _MISSED}
         self._deaf: dict[Ending, set[int]] = {kind: set() for kind in _MISSED}
         self._beacons: dict[Ending, list[_Beacon]] = {kind: [] for kind in _MISSED}
@@ -171,8 +173,12 @@ class Hearing:
             self._tell(vantage)
 
     async def _scout(self, prefix: int, end: End) -> None:
-        others = [each for each in self._vantages.trusted() if each != end.vantage]
-        for vantage in self._random.sample(others, min(len(others), SCOUTS)):
+        """Each vain try is saved, since a shard may live for less long than all of them take."""
+        trusted = (each for each in self._vantages.trusted() if each != end.vantage)
+        keys = {each: hash((prefix, end.vantage, end.hop, each)) for each in trusted}
+        others = [each for each, key in keys.items() if key not in self._reviewed]
+        left = max(SCOUTS - (len(keys) - len(others)), 0)
+        for vantage in self._random.sample(others, min(len(others), left)):
             if self._flows.address(prefix) in self.refused_late:
                 return None
             reply = await self._ask(vantage, _Beacon(prefix, end))
@@ -182,6 +188,8 @@ class Hearing:
                 beacon = _Beacon(prefix, theirs, None if is_known else reply.responder)
                 if not self._is_a_stop(beacon):
                     return self._add(beacon)
+            if reply:
+                self._prober.note("searched", [keys[vantage]])
 
     def _is_from_the_end(self, reply: Result, end: End) -> bool:
         """As far as addresses tell."""
