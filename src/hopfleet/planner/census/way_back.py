@@ -22,6 +22,11 @@ from hopfleet.topology.trace import WayBack, distance
 _End: TypeAlias = tuple[int, Address]  # a way's last router, after its hop
 
 
+class _Barred(Unsent):
+    """The address may not be probed. A vantage that is only away says nothing of the loop, so its
+    trace is given up, and made again."""
+
+
 async def way_back(context: Context, loop: Trace, turn: range) -> WayBack:
     a, c = loop.routers.get(turn[0] - 1), loop.routers.get(turn[-1])
     # A router may hide its address on one side only, as where a 6PE core meets a customer.
@@ -30,7 +35,7 @@ async def way_back(context: Context, loop: Trace, turn: range) -> WayBack:
     if (a, c) in context.ways_back:
         return context.ways_back[a, c]
     verdict = WayBack.UNTOLD
-    with suppress(Unsent):
+    with suppress(_Barred):
         verdict = await _Ways(context, loop, turn).judge()
     if verdict.is_sure and not loop.is_fickle:
         context.ways_back[a, c] = verdict
@@ -42,7 +47,7 @@ async def is_second_turn(context: Context, loop: Trace, turn: range) -> bool | N
 
     Were it not, both might hang on the router of `a`. So only the loop's own way in counts.
     """
-    with suppress(Unsent):
+    with suppress(_Barred):
         ways = _Ways(context, loop, range(turn[0] - 1, turn[0] + 1))
         if (verdict := await ways.compare()) is not WayBack.UNTOLD:
             return verdict is WayBack.YES or (verdict is WayBack.OPEN and ways.are_as_traced())
@@ -270,6 +275,6 @@ async def _ask(
     footprint = [(likely, constants.PASSING)] if likely else []
     like = "census", way.flow.target[: constants.NETWORK_BYTES], "loop"
     if not (result := await context.prober.probe(way.flow, hop, footprint, like)):
-        raise Unsent
+        raise _Barred if way.flow.vantage in context.prober.alive else Unsent
     way.take(result)
     return way.routers.get(hop)
