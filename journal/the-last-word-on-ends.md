@@ -66,7 +66,9 @@ Withholding every `likely` loop would have cost 2.7% of the loops, and most smal
 If `c` is the way back into `a`, the far end of its link lies behind `a`, and both ends are routed and guarded alike. So `a` answers on the way to that end, just where the way to `c` stops.
 The first form of that test took one lost reply on the way to `c` for its end, and gave one false last hop. Now every way to `c` must stop short.
 
-All but one of the wrong ones had no other prefix's end in their favour. Keeping the rest as `likely` was weighed, and dropped: a full-size round has enough of them for one to be wrong.
+All but one of the wrong ones had no other prefix's end in their favour. That one was read as ending in a new router.
+At first all were withheld. Then `plain` 810522 missed its gate with 6 ambiguous ends, 4 of them in one loop, and 5 more of 48 calm rounds lost 2.
+So a way back stands as `likely` if other prefixes end at that router and none at the other. Over 900 such loops were right before the new probes, and none wrong. A full-size round may still find one.
 
 ## Stops
 `disputed` is 4% of a map, nearly all of it one router with two ways in, so it cannot be withheld. Only those are, for which the planner asked the way to one end, down to two hops before it, and no probe toward either drew any reply.

@@ -129,3 +129,16 @@ def test_a_loop_that_comes_and_goes_before_a_lasting_one_is_no_end(tmp_path):
     sketch.add("ends", 0, Ending.LOOP, 0, 0, 3, 3, Basis.SINGLE)
     sketch.build(tmp_path)
     assert ends_of(tmp_path)[0][0] == "unstable"
+
+
+@pytest.mark.parametrize(
+    ("ends", "reason"), [([3], None), ([3, 4], "ambiguous"), ([4], "ambiguous")]
+)
+def test_a_likely_loop_stands_if_other_prefixes_end_at_just_that_router(tmp_path, ends, reason):
+    sketch = Sketch(3)
+    sketch.route(0, 0, [1, 2, 3], time=1.7e9)
+    sketch.add("ends", 0, Ending.LOOP, 0, 0, 3, 3, Basis.LIKELY, 3, 4)
+    for each, end in enumerate(ends, 1):
+        sketch.route(0, each, [1, 2, end], time=1.7e9)
+    sketch.build(tmp_path)
+    assert ends_of(tmp_path)[0][0] == reason

@@ -15,6 +15,7 @@ from hopfleet.maps.building.contradictions import Contradictions
 from hopfleet.maps.building.stops import Guards, rival_stops
 from hopfleet.maps.hops import are_due
 from hopfleet.maps.labels import is_traced
+from hopfleet.maps.paths import replies_of
 from hopfleet.topology.ends import Basis
 
 
@@ -70,10 +71,25 @@ def _settle_loops(index: ix.Index) -> Array:
     other = router[bases.other[rows]]
     is_told = other == router[prefixes.last_hop[rows]]
     is_told[owners[router[index.replies.address[before]] == other[owners]]] = True
-    told = rows[is_told]
+    told, rows = rows[is_told], rows[~is_told]
     bases.basis[told], bases.likelier[told], bases.other[told] = Basis.SINGLE, NONE, NONE
-    is_open[told] = False
+    is_open[told] = is_open[rows[_are_borne_out(index, rows)]] = False
     return is_open
+
+
+def _are_borne_out(index: ix.Index, loops: Array) -> Array:
+    """Of those that read in two ways: whether the signs favour a way back, and other prefixes end
+    at the router that this makes the last hop, and none at the other."""
+    prefixes, replies, router = index.prefixes, index.replies, index.addresses.router
+    ends = router[prefixes.last_hop[(prefixes.ending < Ending.LOOP) & (prefixes.last_hop != NONE)]]
+    other = index.bases.other[loops]
+    stands = np.isin(router[prefixes.last_hop[loops]], ends) & ~np.isin(router[other], ends)
+    owners, met = replies_of(replies, prefixes.vantage[loops], loops)
+    is_before = (replies.address[met] == other[owners]) & (
+        replies.hop(met) < prefixes.hop[loops][owners]
+    )
+    stands[owners[is_before]] = False
+    return np.asarray(stands)
 
 
 def _withhold(index: ix.Index, is_doubted: Array, reason: Ending, rival: Array) -> None:
