@@ -45,9 +45,9 @@ async def earlier_flow(asker: Asker, loop: Trace, turn: range) -> int | None:
     repeats: dict[int, bool] = {}  # by the number of each flow that comes another way
 
     async def compare(number: int) -> None:
-        other = Trace(replace(loop.flow.again(), number=number))
+        other = Trace(replace(loop.flow.again(), number=number, drawn=number))
         if (met := await ask(other, before)) != own and any(met):
-            repeats[number] = met == await ask(other, turn)
+            repeats[other.flow.number] = met == await ask(other, turn)
             seen.update(places(other))
 
     # Fewer would too often all take the same of two links.

@@ -71,7 +71,7 @@ class Inquiry:
                 verdict.trace.is_refused_elsewhere = any(
                     each.trace.refusal for each in self.opinions
                 )
-                ways_in = WaysIn(self._context, self._views, lambda v, n: self._trace(v, None, n))
+                ways_in = WaysIn(self._context, self._views, self._trace_flow)
                 clearest = await ways_in.clearest(verdict, self.opinions)
                 if clearest.trace.turn:
                     self._context.looped[clearest.address] |= clearest.trace.looped
@@ -283,20 +283,25 @@ class Inquiry:
                 self._failure = Ending.NO_REPLY
         return None
 
+    async def _trace_flow(self, view: View, number: int, is_drawn: bool) -> Opinion | None:
+        return await self._trace(view, None, number, is_drawn=is_drawn)
+
     async def _trace(
         self,
         view: View,
         first: Opinion | None,
         number: int | None = None,
         begun: Trace | None = None,
+        *,
+        is_drawn: bool = False,
     ) -> Opinion | None:
         """By the steady flow, or that of the `number`. None if no router answers, or the vantage
-        stays cut off."""
+        stays cut off. A predecessor's flow may stand in for one that `is_drawn` at random."""
         counterparts = self._precedents.counterparts
         for _ in range(constants.FLOW_TRIES):
             trace = begun or view.asker.new_trace(self._prefix)
             if number is not None:
-                trace.flow.number = number
+                trace.flow.number, trace.flow.drawn = number, number if is_drawn else None
             trace.twin = first.address if first and trace.names_router(first.address) else None
             try:
                 if begun:

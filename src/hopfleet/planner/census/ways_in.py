@@ -16,10 +16,13 @@ from hopfleet.topology.trace import WayBack
 
 
 class WaysIn:
-    """`trace` follows one prefix in a view, by the flow of a number."""
+    """`trace` follows one prefix in a view, by the flow of a number, which may be a random one."""
 
     def __init__(
-        self, context: Context, views: Views, trace: Callable[[View, int], Work[Opinion | None]]
+        self,
+        context: Context,
+        views: Views,
+        trace: Callable[[View, int, bool], Work[Opinion | None]],
     ) -> None:
         self._context, self._views, self._trace = context, views, trace
 
@@ -36,7 +39,7 @@ class WaysIn:
     async def _sooner(self, loop: Opinion) -> Opinion:
         with suppress(Unsent):
             while (number := loop.trace.earlier_flow) is not None:
-                other = await self._trace(loop.view, number)
+                other = await self._trace(loop.view, number, False)
                 if not (other and other.trace.turn and other.end.hop < loop.end.hop):
                     break
                 loop = other
@@ -82,7 +85,7 @@ class WaysIn:
         """That opinion, or a new flow's in that view, if it reads in one way."""
         with suppress(Unsent):
             number = self._context.random.randint(0, MAX_FLOW)
-            if other := await self._trace(way, number) if isinstance(way, View) else way:
+            if other := await self._trace(way, number, True) if isinstance(way, View) else way:
                 other = await self._sooner(other)
                 is_better = other.trace.turn and is_plain(other.trace)
                 if is_better and not await self._views.is_blind(other):
