@@ -27,3 +27,18 @@ lost refusals they need six quiet sweeps, which wait for late ones.
 ## Cost
 
 Two more probes for each dark target whose last hop refuses others. The time was not measured.
+
+## One quiet sweep was too few
+
+It came back on `field` network 105 when 8d27d780 shifted the timing. The router had lost no refusal
+that the census knew of, so one quiet sweep made the end dark. Both probes of that sweep drew
+nothing: by all signs the first took the only token and its reply was lost.
+
+A router that has refused, but too seldom to show that it has tokens to spare, now needs two sweeps.
+Asking for the second only under measured loss failed: the census had measured 0.08% where it was 1%.
+
+On ten seeds of that network the census sends 0.3 to 2.1% more probes. Two `plain` rounds of 1,000
+prefixes (seeds 810901 and 810902, virtual time) went from 208 to 212 s and from 210 to 204 s, with
+0.8 and 0.4% more probes and 2 and 6% more hot load.
+
+Test: `test_limited_refusals_are_heard_whichever_vantage_holds_each_end`.

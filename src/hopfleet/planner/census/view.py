@@ -457,7 +457,12 @@ class View:
         if trace.is_refused_elsewhere:
             return 2 * constants.PROBE_TRIES
         record = self._record_at_top(trace)
-        return record.silences() if record.has_refused and trace.top - 1 in self._lossy_hops else 1
+        if not record.has_refused:
+            return 1
+        if trace.top - 1 in self._lossy_hops:
+            return record.silences()
+        # A sweep may find a single token, and the one reply that it buys may be lost.
+        return 1 if record.refuses_freely else 2
 
     def lacks_long_look(self, trace: Trace) -> bool:
         """One lost reply may have hidden the rest of the path."""
