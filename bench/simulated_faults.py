@@ -19,7 +19,6 @@ import pyarrow.parquet as pq
 from hopfleet.core.job import Settings
 from hopfleet.lab.audit import audit
 from hopfleet.lab.emulator import SIZES, generate
-from hopfleet.lab.faults.excuses import Excuses
 from hopfleet.lab.simulator import random_conditions, simulate
 
 warnings.filterwarnings("ignore", "coroutine .* was never awaited")  # as a crashed shard's are
@@ -39,13 +38,7 @@ def stormy_round(seed, out_dir):
 def broken_promises(run):
     score = audit(run.network, run.map_dir, run.counters, pairs=2000)
     rows = pq.read_table(run.map_dir / "destinations.parquet").to_pylist()
-    excuses = Excuses(run.network, run.counters)
-    given_up = [
-        (row["prefix"], reason)
-        for row in rows
-        if (reason := row["reason"])
-        and not (reason == "ambiguous" and excuses.holds(row["prefix"], reason, row["candidates"]))
-    ]
+    given_up = [(row["prefix"], row["reason"]) for row in rows if row["reason"]]
 
     def shown(word):
         return [cases[0] for kind, cases in score.examples.items() if word in kind]
