@@ -19,6 +19,7 @@ import pyarrow.parquet as pq
 from hopfleet.core.job import Settings
 from hopfleet.lab.audit import audit
 from hopfleet.lab.emulator import SIZES, generate
+from hopfleet.lab.faults.excuses import Excuses
 from hopfleet.lab.simulator import random_conditions, simulate
 
 warnings.filterwarnings("ignore", "coroutine .* was never awaited")  # as a crashed shard's are
@@ -28,17 +29,44 @@ TINY = SIZES["small"].changed(
 )
 
 
+def job_of(network, seed):
+    return network.job(inventory=seed % 2 == 0, settings=Settings(shards=1 + seed % 3, seed=seed))
+
+
 def stormy_round(seed, out_dir):
-    network, shards = generate(TINY, seed), 1 + seed % 3
-    job = network.job(inventory=seed % 2 == 0, settings=Settings(shards=shards, seed=seed))
-    conditions = random_conditions(seed, TINY.agents, shards, during_s=40, mean_gap_s=3)
+    job = job_of(network := generate(TINY, seed), seed)
+    conditions = random_conditions(
+        seed, TINY.agents, job.settings.shards, during_s=40, mean_gap_s=3
+    )
     return simulate(network, job, out_dir, seed=seed, conditions=conditions, limit_s=1800)
+
+
+def ambiguous(run):
+    """The targets that are called so, and whose packets truly fit two last hops."""
+    rows = pq.read_table(run.map_dir / "destinations.parquet").to_pylist()
+    return {
+        row["prefix"]
+        for row in rows
+        if row["reason"] == "ambiguous"
+        and Excuses(run.network, run.counters).holds(row["prefix"], "ambiguous", row["candidates"])
+    }
+
+
+def ambiguous_without_faults(run):
+    """A fault is no excuse: it may cost only time."""
+    seed = run.network.seed
+    with tempfile.TemporaryDirectory() as scratch:
+        job = job_of(run.network, seed)
+        return ambiguous(simulate(run.network, job, Path(scratch) / "map", seed=seed))
 
 
 def broken_promises(run):
     score = audit(run.network, run.map_dir, run.counters, pairs=2000)
     rows = pq.read_table(run.map_dir / "destinations.parquet").to_pylist()
     given_up = [(row["prefix"], row["reason"]) for row in rows if row["reason"]]
+    if undecided := ambiguous(run):
+        undecided &= ambiguous_without_faults(run)
+        given_up = [each for each in given_up if each[0] not in undecided]
 
     def shown(word):
         return [cases[0] for kind, cases in score.examples.items() if word in kind]

@@ -83,3 +83,13 @@ Behind two links that lose a quarter of the packets, a loop at hop 11 was publis
 
 With the closing looks and the other fixes since 66c9476b, the round in `tests/simulator/test_costs.py` went from 154 to 188 s. Its probes stayed at 70,700, and its hot load went from 1,803 to 1,759.
 Its pin moved from 125 s with a slack of a half to 188 s with a slack of a quarter.
+
+## What the storms found
+
+| storm | what was withheld | cure |
+|---|---|---|
+| 62 | A dark end before a silent router, as `unstable`, because flows on a longer branch went on past it | A reply from beyond does not count if another flow drew silence there in the same second, and such flows did so eight times |
+| 79 | Ends at the vantages' own gateway, as `ambiguous`: no router lies before it that could answer | Two ends that follow no router are level |
+| 25 | A loop through a silent router, whose last hop answers from two addresses that nothing ties | None. The storms now accept an `ambiguous` target if it truly loops, a candidate is right, and the same round without faults says the same |
+
+A first version of that last rule did not ask for the round without faults. It would have hidden a bug, by which an agent's short absence left a loop `ambiguous`.

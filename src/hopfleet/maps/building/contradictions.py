@@ -4,6 +4,8 @@ It does not matter when. An end that a reply from beyond came before may be an o
 one that it followed, and a route that flaps gives a look at any time a fair chance to agree.
 """
 
+from collections import defaultdict
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -102,6 +104,13 @@ class Contradictions:
         is_beyond &= is_own | ~loops_there  # it loops for some others
         is_beyond &= ~wavers & (find(known, beside) == NONE)
         is_beyond &= ~np.isin(key, _brief(key[is_beyond], flows.time[is_beyond], key[goes_round]))
+        is_silent = (outcome == Outcome.UNANSWERED) & np.isin(prefix, prefix[is_beyond])
+        is_silent &= ~np.isin(flow, flow[is_beyond])
+        others = np.flatnonzero(is_beyond & ~is_own)
+        branches = key[
+            others[_at_once(ix.pair_key(prefix, flows.past & 0xFF), flows.time, others, is_silent)]
+        ]
+        is_beyond &= is_own | ~np.isin(key, branches)
         if len(rows := np.flatnonzero(is_beyond)):
             # Any flow may have shown that a passing loop's router lies nearer than the last hop.
             nearest = self._nearest(whole, hops["responder"].take(rows), vantage[rows])
@@ -188,6 +197,20 @@ def _go_round(turns: Array) -> Array:
     Behind heavy loss, a loop can seem to fall silent."""
     is_turn = (np.diff(turns >> 8) == 0) & (np.diff(turns) >= SHORTEST_TURN)
     return np.compress(is_turn[1:] & is_turn[:-1], turns[2:] >> 8)
+
+
+def _at_once(place: Array, time: Array, rows: Array, is_silent: Array) -> Array:
+    """By row, whether a flow that never got further drew silence there at that very time, as such
+    flows often did. An outage would have stopped both, so theirs is a branch to a silent router."""
+    silences: defaultdict[int, list[float]] = defaultdict(list)
+    for each, at in zip(place[is_silent].tolist(), time[is_silent].tolist(), strict=True):
+        silences[each].append(at)
+
+    def meets(row: int) -> bool:
+        times = silences[place.item(row)]
+        return len(times) >= outages.REFUTING and any(abs(t - time[row]) < QUICK_S for t in times)
+
+    return np.array([*map(meets, rows)], bool)
 
 
 def _brief(keys: Array, time: Array, looping: Array) -> Array:

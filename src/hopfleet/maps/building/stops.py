@@ -46,7 +46,8 @@ def rival_stops(index: ix.Index, guards: Guards) -> Array:
     owners, others = rows_under(ends, ix.high(sites))
     own, other = ix.low(sites[owners]), ix.low(ends[others])
 
-    # Two ends are level if both end the paths to a target that answers, or follow one router.
+    # Two ends are level if both end the paths to a target that answers, or follow one router,
+    # or none, as the vantages' gateways do.
     served = distinct(ix.pair_key(prefixes.tree[reached], router[prefixes.last_hop[reached]]))
     trees, beside = rows_under(ends, ix.high(served))
     level = ix.pair_key(ix.low(served[trees]), router[ix.low(ends[beside])])
@@ -54,6 +55,7 @@ def rival_stops(index: ix.Index, guards: Guards) -> Array:
     inward = distinct(ix.pair_key(links.far, router[links.near]))
     pairs, ways = rows_under(inward, own)
     is_level[pairs[find(inward, ix.pair_key(other[pairs], ix.low(inward[ways]))) != NONE]] = True
+    is_level |= ~np.isin(own, links.far) & ~np.isin(other, links.far)
 
     is_guarded = (guards.is_sought[own] | guards.is_sought[other]) & ~guards.is_heard[other]
     is_rival = is_guarded & (router[own] != router[other]) & ~is_level
