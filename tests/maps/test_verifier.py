@@ -75,6 +75,25 @@ def test_a_reply_from_beyond_refutes_an_end_whenever_it_came(tmp_path, is_outdat
     assert ends_of(tmp_path) == [("unstable", None, [ip(3), ip(5)]), (None, ip(3), [])]
 
 
+@pytest.mark.parametrize(
+    ("silences", "reason"),
+    [
+        ([30.5, 60, 100, 150], None),
+        ([35, 60, 100, 150], "unstable"),  # each may have met an outage
+        ([0] * 8 + [30.5], "unstable"),  # one met the edge of an outage
+    ],
+)
+def test_unless_other_flows_are_silent_there_at_the_same_times(tmp_path, silences, reason):
+    sketch = Sketch(1)
+    sketch.route(0, 0, [1, 2, 3], time=1.7e9)
+    for at_s in silences:
+        sketch.hop(0, 0, 4, None, time=1.7e9 + at_s)
+    for at_s in 30, 120, 210:
+        sketch.probe(1, 0, [7, 2, 3, 4], flow=9, time=1.7e9 + at_s)
+    sketch.build(tmp_path)
+    assert ends_of(tmp_path)[0][0] == reason
+
+
 def test_the_targets_own_answer_refutes_a_refusal(tmp_path):
     sketch = Sketch(1)
     sketch.route(0, 0, [1, 2, 3], Ending.UNREACHABLE, time=1.7e9)

@@ -34,6 +34,7 @@ from hopfleet.topology.loops import SHORTEST_TURN
 
 STRAYS = 2  # replies that a passing loop may leave, and that repeats can refute
 QUICK_S = 1.0  # within which a route seldom changes
+OCCASIONS = 4  # which a flapping route's outages seldom all meet
 
 
 class Contradictions:
@@ -107,9 +108,8 @@ class Contradictions:
         is_silent = (outcome == Outcome.UNANSWERED) & np.isin(prefix, prefix[is_beyond])
         is_silent &= ~np.isin(flow, flow[is_beyond])
         others = np.flatnonzero(is_beyond & ~is_own)
-        branches = key[
-            others[_at_once(ix.pair_key(prefix, flows.past & 0xFF), flows.time, others, is_silent)]
-        ]
+        place = ix.pair_key(prefix, flows.past & 0xFF)
+        branches = key[_on_branches(place, flows.time, others, is_silent)]
         is_beyond &= is_own | ~np.isin(key, branches)
         if len(rows := np.flatnonzero(is_beyond)):
             # Any flow may have shown that a passing loop's router lies nearer than the last hop.
@@ -199,18 +199,22 @@ def _go_round(turns: Array) -> Array:
     return np.compress(is_turn[1:] & is_turn[:-1], turns[2:] >> 8)
 
 
-def _at_once(place: Array, time: Array, rows: Array, is_silent: Array) -> Array:
-    """By row, whether a flow that never got further drew silence there at that very time, as such
-    flows often did. An outage would have stopped both, so theirs is a branch to a silent router."""
+def _on_branches(place: Array, time: Array, rows: Array, is_silent: Array) -> Array:
+    """Those replies beside which other flows have a branch to a silent router. Those never got
+    further, though asked at the very time of one reply, and on several occasions between others."""
     silences: defaultdict[int, list[float]] = defaultdict(list)
     for each, at in zip(place[is_silent].tolist(), time[is_silent].tolist(), strict=True):
         silences[each].append(at)
-
-    def meets(row: int) -> bool:
-        times = silences[place.item(row)]
-        return len(times) >= outages.REFUTING and any(abs(t - time[row]) < QUICK_S for t in times)
-
-    return np.array([*map(meets, rows)], bool)
+    found = [rows[:0]]
+    rows = rows[np.lexsort((time[rows], place[rows]))]
+    for own in np.split(rows, run_starts(place[rows]))[1:]:
+        heard, silent = time[own], np.sort(silences[place.item(own[0])])
+        between = silent[(silent > heard[0]) & (silent < heard[-1])]
+        occasions = np.count_nonzero(np.diff(between, prepend=-np.inf) > 2 * QUICK_S)
+        at_once = silent.searchsorted(heard + QUICK_S) > silent.searchsorted(heard - QUICK_S)
+        if occasions >= OCCASIONS and at_once.any():
+            found.append(own)
+    return np.concatenate(found)
 
 
 def _brief(keys: Array, time: Array, looping: Array) -> Array:

@@ -23,9 +23,12 @@ class Guards:
         # By address, and last for NONE: whether the way to it was asked about, and whether any
         # probe toward it drew a reply. One that only ignores probes has routers answer before it.
         self.is_sought, self.is_heard = np.zeros((2, len(book) + 1), bool)
+        self.is_first = np.zeros(len(book) + 1, bool)  # it is some vantage's first hop
 
     def hear(self, hops: pa.Table) -> None:
         """Some of the round's results, in any thread."""
+        first = hops["responder"].filter(pc.equal(hops["hop_limit"], 1)).drop_null()
+        self.is_first[self._book.ids(first)] = True
         is_to_router = to_numpy(hops["purpose"]) == Purpose.ALIAS
         hops = hops.select(["target", "outcome", "step"]).filter(is_to_router)
         target = self._book.ids(hops["target"])
@@ -47,7 +50,7 @@ def rival_stops(index: ix.Index, guards: Guards) -> Array:
     own, other = ix.low(sites[owners]), ix.low(ends[others])
 
     # Two ends are level if both end the paths to a target that answers, or follow one router,
-    # or none, as the vantages' gateways do.
+    # or are both first hops.
     served = distinct(ix.pair_key(prefixes.tree[reached], router[prefixes.last_hop[reached]]))
     trees, beside = rows_under(ends, ix.high(served))
     level = ix.pair_key(ix.low(served[trees]), router[ix.low(ends[beside])])
@@ -55,7 +58,7 @@ def rival_stops(index: ix.Index, guards: Guards) -> Array:
     inward = distinct(ix.pair_key(links.far, router[links.near]))
     pairs, ways = rows_under(inward, own)
     is_level[pairs[find(inward, ix.pair_key(other[pairs], ix.low(inward[ways]))) != NONE]] = True
-    is_level |= ~np.isin(own, links.far) & ~np.isin(other, links.far)
+    is_level |= guards.is_first[own] & guards.is_first[other]
 
     is_guarded = (guards.is_sought[own] | guards.is_sought[other]) & ~guards.is_heard[other]
     is_rival = is_guarded & (router[own] != router[other]) & ~is_level
