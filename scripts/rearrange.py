@@ -40,7 +40,7 @@ PACKAGES: dict[str, tuple[str, dict[str, str]]] = {
     "budget.pricing": (
         "A shard's side of the budget: who may answer a probe, what must hold it, and who did.",
         {"shard": "agenda booker copies discovery gateways gauges last_hops misses outlook places "
-                  "requests shadows tight_ways witness"},
+                  "requests shadows tight_ways waits witness"},
     ),
     "planner.paths": (
         "From last hops to paths: classes, trees, links and branches.",
@@ -48,8 +48,8 @@ PACKAGES: dict[str, tuple[str, dict[str, str]]] = {
     ),
     "coordinator.replicas": (
         "A replica, and the set of them: who belongs, who is fit, and what they keep.",
-        {"coordinator": "admission crew fitness greetings growth placement revocations roster "
-                        "seals stored_set"},
+        {"coordinator": "admission crew fitness founding greetings growth placement roster "
+                        "stored_set"},
     ),
     "coordinator.rounds": (
         "The leader's work: rounds from start to map, and what operators are told of them.",
@@ -57,7 +57,7 @@ PACKAGES: dict[str, tuple[str, dict[str, str]]] = {
     ),
     "coordinator.inputs": (
         "The operator's files, from the replicas' disks to a round.",
-        {"coordinator": "blocklists budgets copies forecast loading"},
+        {"coordinator": "blocklists copies forecast loading"},
     ),
     "coordinator.hosting": (
         "Where shards and the keeper run, and the processes that run them.",
