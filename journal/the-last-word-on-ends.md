@@ -88,8 +88,9 @@ Its pin moved from 125 s with a slack of a half to 188 s with a slack of a quart
 
 | storm | what was withheld | cure |
 |---|---|---|
-| 62 | A dark end before a silent router, as `unstable`, because flows on a longer branch went on past it | A reply from beyond does not count if another flow drew silence there in the same second, and such flows did on four occasions between the first and last such reply. The one second was too little: a second reader got a false end with it at a flap's edge |
-| 79 | Ends at the vantages' own gateway, as `ambiguous`: no router lies before it that could answer | Two first hops are level |
+| 62, 238 | A dark end before a silent router, as `unstable`, because flows on a longer branch went on past it | A reply from beyond does not count if another flow drew silence there in the same second, and such flows did on four occasions between the first and last such reply, or right before and after one. The one second was too little: a second reader got a false end with it at a flap's edge |
+| 79, 277 | Ends at the vantages' own gateway, as `ambiguous`: no router lies before it that could answer | Silence on the way to a first hop shows no guard |
+| 300 | An end with two ways in, as `ambiguous`, because the probes toward it took a shorter branch and all went past it | No guard is assumed where the router before the end answers Echo Requests |
 | 25 | A loop through a silent router, whose last hop answers from two addresses that nothing ties | None. The storms now accept an `ambiguous` target if it truly loops, a candidate is right, and the same round without faults says the same |
 
 A first version of that last rule did not ask for the round without faults. It would have hidden a bug, by which an agent's short absence left a loop `ambiguous`.

@@ -79,6 +79,7 @@ def test_a_reply_from_beyond_refutes_an_end_whenever_it_came(tmp_path, is_outdat
     ("silences", "reason"),
     [
         ([30.5, 60, 100, 150], None),
+        ([10, 29.5, 30.5, 300, 400], None),
         ([35, 60, 100, 150], "unstable"),  # each may have met an outage
         ([0] * 8 + [30.5], "unstable"),  # one met the edge of an outage
     ],

@@ -201,7 +201,7 @@ def _go_round(turns: Array) -> Array:
 
 def _on_branches(place: Array, time: Array, rows: Array, is_silent: Array) -> Array:
     """Those replies beside which other flows have a branch to a silent router. Those never got
-    further, though asked at the very time of one reply, and on several occasions between others."""
+    further on several occasions: right before and after a reply, or beside one and between two."""
     silences: defaultdict[int, list[float]] = defaultdict(list)
     for each, at in zip(place[is_silent].tolist(), time[is_silent].tolist(), strict=True):
         silences[each].append(at)
@@ -209,10 +209,13 @@ def _on_branches(place: Array, time: Array, rows: Array, is_silent: Array) -> Ar
     rows = rows[np.lexsort((time[rows], place[rows]))]
     for own in np.split(rows, run_starts(place[rows]))[1:]:
         heard, silent = time[own], np.sort(silences[place.item(own[0])])
-        between = silent[(silent > heard[0]) & (silent < heard[-1])]
-        occasions = np.count_nonzero(np.diff(between, prepend=-np.inf) > 2 * QUICK_S)
-        at_once = silent.searchsorted(heard + QUICK_S) > silent.searchsorted(heard - QUICK_S)
-        if occasions >= OCCASIONS and at_once.any():
+        occasions = silent[np.diff(silent, prepend=-np.inf) > 2 * QUICK_S]
+        between = occasions[(occasions > heard[0]) & (occasions < heard[-1])]
+        before, after = (
+            np.diff(silent.searchsorted(np.add.outer([-QUICK_S, 0, QUICK_S], heard)), axis=0) > 0
+        )
+        is_amid = (before & after).any() and len(occasions) >= OCCASIONS
+        if is_amid or ((before | after).any() and len(between) >= OCCASIONS):
             found.append(own)
     return np.concatenate(found)
 

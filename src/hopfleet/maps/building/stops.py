@@ -23,17 +23,18 @@ class Guards:
         # By address, and last for NONE: whether the way to it was asked about, and whether any
         # probe toward it drew a reply. One that only ignores probes has routers answer before it.
         self.is_sought, self.is_heard = np.zeros((2, len(book) + 1), bool)
-        self.is_first = np.zeros(len(book) + 1, bool)  # it is some vantage's first hop
+        self.is_reached = np.zeros(len(book) + 1, bool)  # it has answered such a probe itself
 
     def hear(self, hops: pa.Table) -> None:
         """Some of the round's results, in any thread."""
-        first = hops["responder"].filter(pc.equal(hops["hop_limit"], 1)).drop_null()
-        self.is_first[self._book.ids(first)] = True
         is_to_router = to_numpy(hops["purpose"]) == Purpose.ALIAS
-        hops = hops.select(["target", "outcome", "step"]).filter(is_to_router)
+        hops = hops.select(["target", "outcome", "step", "hop_limit"]).filter(is_to_router)
         target = self._book.ids(hops["target"])
-        self.is_sought[target[to_numpy(pc.equal(hops["step"], "census").fill_null(False))]] = True
-        self.is_heard[target[to_numpy(hops["outcome"]) != Outcome.UNANSWERED]] = True
+        is_census = to_numpy(pc.equal(hops["step"], "census").fill_null(False))
+        has_way = to_numpy(hops["hop_limit"]) > 1  # no router lies before a first hop
+        self.is_sought[target[is_census & has_way]] = True
+        self.is_heard[target[(outcome := to_numpy(hops["outcome"])) != Outcome.UNANSWERED]] = True
+        self.is_reached[target[outcome == Outcome.REACHED]] = True
 
 
 def rival_stops(index: ix.Index, guards: Guards) -> Array:
@@ -49,8 +50,7 @@ def rival_stops(index: ix.Index, guards: Guards) -> Array:
     owners, others = rows_under(ends, ix.high(sites))
     own, other = ix.low(sites[owners]), ix.low(ends[others])
 
-    # Two ends are level if both end the paths to a target that answers, or follow one router,
-    # or are both first hops.
+    # Two ends are level if both end the paths to a target that answers, or follow one router.
     served = distinct(ix.pair_key(prefixes.tree[reached], router[prefixes.last_hop[reached]]))
     trees, beside = rows_under(ends, ix.high(served))
     level = ix.pair_key(ix.low(served[trees]), router[ix.low(ends[beside])])
@@ -58,9 +58,11 @@ def rival_stops(index: ix.Index, guards: Guards) -> Array:
     inward = distinct(ix.pair_key(links.far, router[links.near]))
     pairs, ways = rows_under(inward, own)
     is_level[pairs[find(inward, ix.pair_key(other[pairs], ix.low(inward[ways]))) != NONE]] = True
-    is_level |= guards.is_first[own] & guards.is_first[other]
 
     is_guarded = (guards.is_sought[own] | guards.is_sought[other]) & ~guards.is_heard[other]
+    # A guard that silences the hop before an end keeps probes from that router too.
+    is_open = np.isin(router[links.near], router[guards.is_reached[: len(router)]])
+    is_guarded &= ~np.isin(own, links.far[is_open])
     is_rival = is_guarded & (router[own] != router[other]) & ~is_level
     by_site, rivals = (np.full(len(each), NONE, np.int32) for each in (sites, prefixes.key))
     by_site[owners[is_rival]] = other[is_rival]
