@@ -11,12 +11,12 @@ from pathlib import Path
 
 import numpy as np
 
+from hopfleet.core.arrays import hashed
 from hopfleet.lab.audit.paths import Verdict, judge
 from hopfleet.lab.emulator import Network
 from hopfleet.lab.emulator.tables import Fate
 from hopfleet.lab.emulator.truth import Flows
 from hopfleet.maps.answers import Route
-from hopfleet.maps.arrays import hashed
 from hopfleet.maps.inference.classes import Classes
 from hopfleet.maps.paths import routes
 from hopfleet.maps.reader import Map

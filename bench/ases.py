@@ -10,12 +10,12 @@ from pathlib import Path
 import numpy as np
 
 from bench.changes import mapped
+from hopfleet.core.arrays import packed
 from hopfleet.lab.emulator import SIZES
 from hopfleet.lab.emulator.profiles import Profile
 from hopfleet.lab.emulator.truth import END, Flows
-from hopfleet.maps.arrays import packed
-from hopfleet.maps.bulk import path_table
 from hopfleet.maps.inference.engine import Pairs
+from hopfleet.maps.queries.bulk import path_table
 
 PAIRS = 5000
 

@@ -19,9 +19,9 @@ from random import Random
 import msgspec
 
 from hopfleet.budget.calendar import Calendar
+from hopfleet.budget.pricing.booker import Booker
 from hopfleet.core.bookings import Booking
 from hopfleet.core.job import Budget, Job, Router
-from hopfleet.shard.booker import Booker
 
 AGENTS, ROUTERS, HOT = 1_000, 20_000, 30
 HOT_CHANCE = 0.06  # of each router in a footprint

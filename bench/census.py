@@ -15,7 +15,7 @@ from bench.anatomy.__main__ import arguments, prepare
 from hopfleet.lab.audit import audit
 from hopfleet.lab.simulator import simulate
 from hopfleet.planner.blocks import blocks_of
-from hopfleet.planner.census import Census
+from hopfleet.planner.last_hops import Census
 from hopfleet.planner.probing import Flows, Progress
 from hopfleet.shard.shard import Shard
 

@@ -22,8 +22,8 @@ from hopfleet.lab.emulator import SIZES
 from hopfleet.lab.emulator.profiles import Profile
 from hopfleet.lab.emulator.truth import Flows
 from hopfleet.lab.simulator import simulate
+from hopfleet.mapfile.manifest import MANIFEST
 from hopfleet.maps.diff import diff, pair_changes
-from hopfleet.maps.manifest import MANIFEST
 from hopfleet.maps.reader import Map
 
 

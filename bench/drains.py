@@ -11,14 +11,14 @@ from pathlib import Path
 import numpy as np
 
 from bench.changes import mapped
+from hopfleet.core.arrays import packed
 from hopfleet.lab.emulator import SIZES
 from hopfleet.lab.emulator.profiles import Profile
 from hopfleet.lab.emulator.truth import END, Flows
-from hopfleet.maps.arrays import packed
-from hopfleet.maps.drains.naming import named_subject
-from hopfleet.maps.drains.subjects import ANY, BY_ALIAS, REVERSE, SEEN_ROUND, SOLE, UNTOLD
 from hopfleet.maps.inference.engine import Pairs
 from hopfleet.maps.inference.walk import answering, walk
+from hopfleet.maps.queries.drains.naming import named_subject
+from hopfleet.maps.queries.drains.subjects import ANY, BY_ALIAS, REVERSE, SEEN_ROUND, SOLE, UNTOLD
 
 PAIRS, SUBJECTS = 4000, 150
 

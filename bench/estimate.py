@@ -19,7 +19,7 @@ from hopfleet.lab.audit.score import Ratio
 from hopfleet.lab.emulator import SIZES, Network
 from hopfleet.lab.emulator.profiles import Profile
 from hopfleet.lab.simulator import simulate
-from hopfleet.maps.manifest import Interval
+from hopfleet.mapfile.manifest import Interval
 
 
 def costs(network: Network, map_dir: Path) -> tuple[float, float]:

@@ -16,7 +16,7 @@ from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.profiles import Profile
 from hopfleet.lab.emulator.tables import Fate
 from hopfleet.lab.simulator import simulate
-from hopfleet.maps.limits import read_limits
+from hopfleet.mapfile.limits import read_limits
 
 MIXED = [Fate.UNREACHABLE, Fate.DARK, Fate.LATE_UNREACHABLE, Fate.DARK, Fate.ANSWERS]
 

@@ -34,10 +34,11 @@ import psutil
 
 from bench.timeline import Recorder
 from hopfleet.client import Client
-from hopfleet.coordinator import calls, founding
+from hopfleet.coordinator import calls
 from hopfleet.coordinator.config import read_config
 from hopfleet.coordinator.operator import Operator
 from hopfleet.coordinator.processes import Process, die_with_parent
+from hopfleet.coordinator.replicas import founding
 from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.reports import RouterLoad
 from hopfleet.core.status import FleetStatus

@@ -16,16 +16,16 @@ from pathlib import Path
 from typing import Any
 from unittest.mock import patch
 
+from hopfleet.budget.keeper.keeper import Keeper
 from hopfleet.core.job import Settings
 from hopfleet.core.probes import Outcome
+from hopfleet.evidence import rules
 from hopfleet.lab.emulator import SIZES
 from hopfleet.lab.emulator.profiles import Profile
 from hopfleet.lab.simulator import simulate
+from hopfleet.planner.paths.tracing.proving import Proving
 from hopfleet.planner.probing import Flow, Flows, Progress
-from hopfleet.planner.tracing.proving import Proving
-from hopfleet.shard.keeper import Keeper
 from hopfleet.shard.shard import Shard
-from hopfleet.topology import rules
 
 AT_ONCE, GAP_LIMIT, LONGEST = 300, 3, 30
 

@@ -21,8 +21,8 @@ import pyarrow as pa
 
 from bench.store import client, replica, spawn, timed
 from bench.synthetic import Synthetic
-from hopfleet.coordinator.chores import build_and_copy
-from hopfleet.maps.build import build
+from hopfleet.builder.build import build
+from hopfleet.coordinator.rounds.chores import build_and_copy
 from hopfleet.net import free_addresses
 from hopfleet.net.authority import make_credentials
 

@@ -19,9 +19,9 @@ from pathlib import Path
 import numpy as np
 
 from bench.synthetic import Synthetic
-from hopfleet.maps.build import build
+from hopfleet.builder.build import build
 from hopfleet.maps.explain import detailed_route
-from hopfleet.maps.overview import overview
+from hopfleet.maps.queries.overview import overview
 from hopfleet.maps.reader import Map
 
 SIZES = {

@@ -9,10 +9,10 @@ from dataclasses import dataclass
 import numpy as np
 import pyarrow as pa
 
+from hopfleet.core.arrays import NONE, Array, gather, packed, strings, to_arrow
 from hopfleet.core.findings import ADDRESS, SCHEMAS, Findings
 from hopfleet.core.job import Budget, Job, Router, Targets, Vantage
 from hopfleet.core.probes import Outcome
-from hopfleet.maps.arrays import NONE, Array, gather, packed, strings, to_arrow
 
 ROWS_PER_BATCH = 2_000
 CROSSING_HOP = 10

@@ -21,7 +21,7 @@ import psutil
 
 from hopfleet.coordinator.config import API_SUFFIX, Config
 from hopfleet.coordinator.processes import Process
-from hopfleet.coordinator.status import ask_shards
+from hopfleet.coordinator.rounds.status import ask_shards
 from hopfleet.coordinator.view import View
 from hopfleet.core.errors import HopfleetError
 from hopfleet.core.status import FleetStatus

@@ -17,11 +17,14 @@ LAYERS = [
     {"api", "client"},
     {"coordinator"},
     {"shard", "monitor"},
-    {"planner", "budget"},
+    {"budget"},
+    {"planner"},
     {"aliases"},
     {"events"},
+    {"builder"},
     {"maps"},
-    {"topology"},
+    {"evidence"},
+    {"mapfile"},
     {"store"},
     {"agent", "packets"},
     {"relay"},
@@ -31,8 +34,8 @@ LAYERS = [
 ]
 DEPTH = {package: depth for depth, layer in enumerate(LAYERS) for package in layer}
 # The same within the planner. Its other modules lie below all of these.
-PLANNER = "survey mapping changes steps membership tracing forecasting model census"
-SANS_IO = {"shard", "monitor", "topology", "planner", "budget", "aliases"}
+PLANNER = "survey mapping checks paths forecasting model last_hops"
+SANS_IO = {"shard", "monitor", "evidence", "planner", "budget", "aliases"}
 IO_MODULES = {"asyncio", "datetime", "select", "socket", "subprocess", "threading", "time"}
 
 MODULES = sorted(path.relative_to(ROOT) for path in ROOT.rglob("*.py"))
@@ -103,3 +106,8 @@ def test_core_logic_has_no_clock_and_no_io(package):
         if name[0] in IO_MODULES
     ]
     assert not impure
+
+
+def test_the_planner_imports_no_builder():
+    planner = [module for module in MODULES if package_of(module) == "planner"]
+    assert not [str(module) for module in planner if "builder" in own_packages(module)]

@@ -25,7 +25,7 @@ from hopfleet.core.job import Budget, Settings, Targets
 from hopfleet.lab.emulator import SIZES, evolve
 from hopfleet.lab.emulator.profiles import Profile
 from hopfleet.lab.simulator import run as simulator
-from hopfleet.maps.manifest import read_manifest
+from hopfleet.mapfile.manifest import read_manifest
 
 
 class Case(NamedTuple):

@@ -6,8 +6,8 @@ from collections import Counter, defaultdict
 
 from hopfleet.budget import calendar
 from hopfleet.budget._calendar import Account, Stream
+from hopfleet.budget.pricing.discovery import Discovery
 from hopfleet.budget.routers import Router
-from hopfleet.shard.discovery import Discovery
 
 STREAMS = "like", "guess", "origin", "place", "step", "fleet"
 

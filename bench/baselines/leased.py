@@ -8,8 +8,8 @@ from hopfleet.core.findings import Ending
 from hopfleet.core.tasks import Group
 from hopfleet.planner.blocks import blocks_of
 from hopfleet.planner.constants import LONGEST_PATH
+from hopfleet.planner.paths.tracing.proving import Proving, router_of
 from hopfleet.planner.probing import Flows, Progress, Unsent
-from hopfleet.planner.tracing.proving import Proving, router_of
 
 PREFIXES_AT_ONCE = 10_000
 GAP_LIMIT = 3

@@ -7,9 +7,9 @@ import numpy as np
 
 from bench.anatomy.recorder import wrap
 from hopfleet.budget.calendar import Calendar
+from hopfleet.budget.pricing.outlook import Outlook
 from hopfleet.core.addresses import text
 from hopfleet.lab.emulator.routers import ECHO, Routers
-from hopfleet.shard.outlook import Outlook
 
 EPISODE_S = 0.25
 KEPT_CLAIMS = 400_000

@@ -48,9 +48,9 @@ from hopfleet.core.staging import new_directory
 from hopfleet.core.status import FleetStatus
 from hopfleet.events.log import Page, Query
 from hopfleet.events.reading import read_events
+from hopfleet.mapfile.contents import check_files
+from hopfleet.mapfile.manifest import Manifest
 from hopfleet.maps import answers
-from hopfleet.maps.contents import check_files
-from hopfleet.maps.manifest import Manifest
 from hopfleet.net.identity import operator_file, trust_file
 from hopfleet.net.network import is_loopback
 from hopfleet.net.tokens import TOKEN_VARIABLE, Scope, token_file

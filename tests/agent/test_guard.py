@@ -8,7 +8,7 @@ import msgspec
 import pytest
 
 from hopfleet.agent.guard import Guard
-from hopfleet.coordinator import blocklists
+from hopfleet.coordinator.inputs import blocklists
 from hopfleet.core.history import History
 from hopfleet.core.job import Edition
 from hopfleet.inputs import parse_prefix

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from playwright.sync_api import expect
 
 from hopfleet.client import Client
-from hopfleet.coordinator import render
+from hopfleet.coordinator.rounds import render
 from hopfleet.core.reports import RouterLoad
 from hopfleet.core.status import FleetStatus
 from tests.api.conftest import Fleet

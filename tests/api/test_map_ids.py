@@ -6,7 +6,7 @@ import pytest
 
 from hopfleet.api.backend import SavedMaps
 from hopfleet.client import Client, NotFound
-from hopfleet.maps.manifest import read_manifest
+from hopfleet.mapfile.manifest import read_manifest
 from tests.api.test_one_map import build
 from tests.api.test_server import fetch
 from tests.support.maps import prefix

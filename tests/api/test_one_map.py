@@ -11,12 +11,12 @@ from urllib.request import Request, urlopen
 import pytest
 
 from hopfleet.api.backend import SavedMaps, latest_kept
+from hopfleet.builder import selection
 from hopfleet.client import Client, NotFound, Unavailable
 from hopfleet.core.errors import InputError
 from hopfleet.fleet.delivery import deliver
-from hopfleet.maps.building import selection
 from hopfleet.maps.explain import detailed_route
-from hopfleet.maps.export import export, tables, traces
+from hopfleet.maps.queries.export import export, tables, traces
 from hopfleet.maps.reader import Map
 from tests.support.maps import Sketch, ip, prefix
 

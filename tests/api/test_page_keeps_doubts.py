@@ -7,8 +7,8 @@ from playwright.sync_api import expect
 from hopfleet.api.backend import SavedMaps
 from hopfleet.core.events import Kind, Link
 from hopfleet.core.findings import Ending
+from hopfleet.evidence.ends import Basis
 from hopfleet.maps import words
-from hopfleet.topology.ends import Basis
 from tests.maps.test_changed_pairs import built, traced
 from tests.maps.test_delays import timed
 from tests.maps.test_thin_evidence import shifted

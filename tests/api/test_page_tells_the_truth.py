@@ -8,7 +8,7 @@ from playwright.sync_api import expect
 from hopfleet.api.backend import SavedMaps
 from hopfleet.core.findings import Ending
 from hopfleet.maps import words
-from hopfleet.maps.drains import usage
+from hopfleet.maps.queries.drains import usage
 from tests.support.events import change
 from tests.support.maps import Sketch, ip, prefix
 

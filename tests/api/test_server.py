@@ -23,8 +23,8 @@ from hopfleet.cli import app
 from hopfleet.client import Client
 from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.events.render import since_mapped
-from hopfleet.maps import checksums
-from hopfleet.maps.manifest import read_manifest, write_manifest
+from hopfleet.mapfile import checksums
+from hopfleet.mapfile.manifest import read_manifest, write_manifest
 from hopfleet.net import Unavailable
 from hopfleet.net.tokens import Scope, token_file
 from tests.support.events import change

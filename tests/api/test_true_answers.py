@@ -19,7 +19,7 @@ from hopfleet.client import Client
 from hopfleet.core.addresses import parse
 from hopfleet.lab.emulator.truth import Flows
 from hopfleet.lab.simulator import Conditions, Incident, Mishap, simulate
-from hopfleet.maps.manifest import Manifest, read_manifest
+from hopfleet.mapfile.manifest import Manifest, read_manifest
 from tests.api.test_equal_answers import ask, run
 from tests.maps.test_path_tables import QUERIES
 from tests.support.lab import tiny

@@ -350,7 +350,7 @@ def test_the_maps_intervals_are_held_against_the_truth(map_dir, low, holds):
 
 def test_a_path_of_one_flow_holds_only_some_traceroutes(perfect, tmp_path, monkeypatch):
     assert score(perfect).paths.traceroutes_held.share > 0.8
-    monkeypatch.setattr("hopfleet.maps.build.with_branches", lambda index, *_: index)
+    monkeypatch.setattr("hopfleet.builder.build.with_branches", lambda index, *_: index)
     network = tiny()
     paths = score(trace_everything(network, tmp_path), network=network).paths
     assert paths.traceroutes_held.share < 0.8 < paths.accuracy.share

@@ -9,7 +9,7 @@ from hopfleet.core.findings import LimitKind as Kind
 from hopfleet.lab.emulator.buckets import DrainedTokens, Tokens
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.simulator import simulate
-from hopfleet.maps.limits import read_limits
+from hopfleet.mapfile.limits import read_limits
 from tests.budget.test_learned_limits import ask
 from tests.budget.test_overruns import tally
 

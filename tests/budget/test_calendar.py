@@ -10,11 +10,11 @@ import pytest
 
 from hopfleet.budget._calendar import pack, pack_answers
 from hopfleet.budget.calendar import Calendar
+from hopfleet.budget.pricing.booker import Booker
 from hopfleet.core.bookings import ALIAS, ECHO, LIVE, Booking, Slots
 from hopfleet.core.job import Budget, Job, Router, Settings
 from hopfleet.lab.simulator.faults import Conditions, Mishap
 from hopfleet.lab.simulator.world import Process, World
-from hopfleet.shard.booker import Booker
 from tests.support.known import known_issue
 
 TICK_S, TERM_S, DELAY_S = 0.02, 2.0, 0.02

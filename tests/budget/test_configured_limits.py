@@ -6,13 +6,13 @@ import pytest
 from msgspec import structs
 
 from hopfleet.budget.calendar import Calendar
+from hopfleet.budget.keeper.load import Meter
 from hopfleet.core.findings import LimitKind
 from hopfleet.core.job import Budget, Job, Router, Settings
 from hopfleet.core.restraints import lifted
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.simulator import simulate
-from hopfleet.maps.limits import read_limits
-from hopfleet.shard.load import Meter
+from hopfleet.mapfile.limits import read_limits
 from tests.budget.test_overruns import tally
 
 TIGHT = bytes([0x20, 1]) + bytes(14)

@@ -5,7 +5,7 @@ import pytest
 from hopfleet.lab.emulator import Routers
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.simulator import run, simulate
-from hopfleet.maps.limits import read_limits
+from hopfleet.mapfile.limits import read_limits
 
 
 @pytest.mark.parametrize("at_s", [4, 6, 8])

@@ -4,15 +4,15 @@ from unittest.mock import Mock
 
 import pytest
 
+from hopfleet.budget.pricing.gateways import Gateways
+from hopfleet.budget.pricing.gauges import Gauges
+from hopfleet.budget.pricing.outlook import Outlook
 from hopfleet.core.probes import Method, Outcome, Result
 from hopfleet.lab.emulator import routers
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate
 from hopfleet.lab.simulator import run
 from hopfleet.planner.probing import Flow
-from hopfleet.shard.gateways import Gateways
-from hopfleet.shard.gauges import Gauges
-from hopfleet.shard.outlook import Outlook
 from tests.budget.test_guesses import play
 from tests.budget.test_overruns import all_listed, overrun, tally
 from tests.support.known import known_issue

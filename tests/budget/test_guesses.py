@@ -5,11 +5,11 @@ from dataclasses import replace
 import pytest
 from msgspec import structs
 
+from hopfleet.budget.keeper.keeper import Keeper
 from hopfleet.core.job import Settings
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fragments, Hashed, PortReply, Quirk
 from hopfleet.lab.simulator import simulate
-from hopfleet.shard.keeper import Keeper
 from tests.budget.test_hubs import EGRESS, scattered
 from tests.budget.test_overruns import overrun, tally
 from tests.budget.test_pieces import in_block

@@ -6,13 +6,13 @@ import numpy as np
 import pytest
 
 from hopfleet.budget._calendar import pack_answers
+from hopfleet.budget.keeper.identifier import Evidence
+from hopfleet.budget.keeper.keeper import Keeper
+from hopfleet.budget.keeper.news import write_news
 from hopfleet.core.bookings import ALIAS, ECHO
 from hopfleet.core.findings import Signals
 from hopfleet.core.job import Budget, Router
 from hopfleet.lab.emulator.drawing import Drawing
-from hopfleet.shard.identifier import Evidence
-from hopfleet.shard.keeper import Keeper
-from hopfleet.shard.news import write_news
 from tests.budget.test_calendar import SLOW, Counter, claim, most_excess
 from tests.support.known import known_issue
 

@@ -11,7 +11,7 @@ from hopfleet.core.job import Settings
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Fragments, PortReply
 from hopfleet.lab.simulator import simulate
-from hopfleet.maps.limits import read_limits
+from hopfleet.mapfile.limits import read_limits
 from tests.budget.test_guesses import all_fast, keeper_of_a_large_network
 from tests.budget.test_hubs import scattered
 from tests.budget.test_overruns import tally

@@ -6,7 +6,7 @@ from hopfleet.core.findings import LimitKind
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Quirk
 from hopfleet.lab.simulator import simulate
-from hopfleet.maps.limits import read_limits
+from hopfleet.mapfile.limits import read_limits
 from tests.budget.test_overruns import tally
 
 MIXED = [Fate.UNREACHABLE, Fate.DARK, Fate.LATE_UNREACHABLE, Fate.DARK, Fate.ANSWERS]

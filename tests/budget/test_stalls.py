@@ -8,7 +8,7 @@ from hopfleet.core.findings import LimitKind as Kind
 from hopfleet.lab.emulator import Routers
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.simulator import run, simulate
-from hopfleet.maps.limits import read_limits
+from hopfleet.mapfile.limits import read_limits
 from tests.budget.test_learned_limits import ROUTER, among_tight_routers, ask, limited, new_counter
 
 

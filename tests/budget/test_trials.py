@@ -6,15 +6,15 @@ import numpy as np
 import pytest
 
 from hopfleet.aliases.hosts import Standing
+from hopfleet.budget.pricing.gauges import Gauges
+from hopfleet.budget.pricing.outlook import Outlook
+from hopfleet.budget.pricing.requests import Request
+from hopfleet.budget.pricing.shadows import LEAST_SHARE
 from hopfleet.core.bookings import shadow
 from hopfleet.core.job import Budget, Router
 from hopfleet.core.probes import Method, Outcome, Result
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.planner.probing import Flow
-from hopfleet.shard.gauges import Gauges
-from hopfleet.shard.outlook import Outlook
-from hopfleet.shard.requests import Request
-from hopfleet.shard.shadows import LEAST_SHARE
 from tests.budget.test_calendar import Counter, most_excess
 from tests.budget.test_pieces import in_block
 

@@ -3,13 +3,13 @@
 import pytest
 from msgspec.structs import replace
 
-from hopfleet.coordinator import chores
 from hopfleet.coordinator.config import Config
+from hopfleet.coordinator.rounds import chores
 from hopfleet.coordinator.state import Phase, Round, State
 from hopfleet.core.addresses import parse
 from hopfleet.core.findings import LimitKind
-from hopfleet.maps.limits import read_limits
-from hopfleet.shard.notebook import to_findings
+from hopfleet.mapfile.limits import read_limits
+from hopfleet.planner.notebook import to_findings
 from tests.coordinator.test_recovery import CONFIG
 from tests.support.maps import Sketch, ip
 from tests.support.simulated_loop import simulate

@@ -8,8 +8,8 @@ from contextlib import suppress
 import msgspec
 import pytest
 
-from hopfleet.coordinator import copies, loading
-from hopfleet.coordinator.stored_set import store_newcomers
+from hopfleet.coordinator.inputs import copies, loading
+from hopfleet.coordinator.replicas.stored_set import store_newcomers
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Standing
 from tests.support.loaders import FILES, NAMES, TOML, Loaders

@@ -2,11 +2,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from hopfleet.coordinator import render
-from hopfleet.coordinator.forecast import forecast, work_ratio
+from hopfleet.coordinator.inputs.forecast import forecast, work_ratio
+from hopfleet.coordinator.rounds import render
 from hopfleet.coordinator.tallies import Tallies
 from hopfleet.core.status import FleetStatus
-from hopfleet.maps.course import course_of
+from hopfleet.mapfile.course import course_of
 from tests.coordinator.test_rounds import PROBING, shard, status_from
 from tests.support.maps import Sketch
 

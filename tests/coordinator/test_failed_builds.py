@@ -6,9 +6,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from hopfleet.coordinator import leader
 from hopfleet.coordinator.calls import Health
 from hopfleet.coordinator.processes import Crashed, Died
+from hopfleet.coordinator.rounds import leader
 from hopfleet.coordinator.state import Phase, Round, State
 from hopfleet.core.errors import HopfleetError
 

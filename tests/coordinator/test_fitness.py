@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from hopfleet.coordinator.config import read_config
 from hopfleet.coordinator.detours import Junction
-from hopfleet.coordinator.fitness import Fitness, Lag
+from hopfleet.coordinator.replicas.fitness import Fitness, Lag
 from tests.coordinator.test_config import EXAMPLE
 from tests.coordinator.test_mandate import Control
 from tests.support.simulated_loop import simulate

@@ -6,10 +6,10 @@ import pytest
 from msgspec.structs import replace
 
 from hopfleet.coordinator.config import read_config
-from hopfleet.coordinator.greetings import Basis, own_greeting
-from hopfleet.coordinator.growth import Growth
-from hopfleet.coordinator.roster import Roster
-from hopfleet.coordinator.stored_set import store_newcomers
+from hopfleet.coordinator.replicas.greetings import Basis, own_greeting
+from hopfleet.coordinator.replicas.growth import Growth
+from hopfleet.coordinator.replicas.roster import Roster
+from hopfleet.coordinator.replicas.stored_set import store_newcomers
 from hopfleet.net import Refused
 from tests.support.simulated_loop import simulate
 

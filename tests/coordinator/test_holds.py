@@ -8,9 +8,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from hopfleet.coordinator.admission import change_access
 from hopfleet.coordinator.backend import FleetBackend
-from hopfleet.coordinator.recovery import heeded, squared
+from hopfleet.coordinator.replicas.admission import change_access
+from hopfleet.coordinator.rounds.recovery import heeded, squared
 from hopfleet.coordinator.state import State
 from hopfleet.core.access import Entry
 from hopfleet.core.history import Memory, next_edition, number_by_clock

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from hopfleet.coordinator.recovery import squared
+from hopfleet.coordinator.rounds.recovery import squared
 from hopfleet.coordinator.state import State
 from tests.coordinator.test_recovery import CONFIG, manifest, probing, rounds
 from tests.support.simulated_loop import simulate

@@ -8,7 +8,8 @@ from types import SimpleNamespace
 import pytest
 
 from hopfleet.control.tenure import TERM_S
-from hopfleet.coordinator import calls, roles
+from hopfleet.coordinator import calls
+from hopfleet.coordinator.hosting import roles
 from hopfleet.coordinator.state import State
 from hopfleet.core.errors import HopfleetError
 from hopfleet.net import Refused, Unavailable

@@ -9,7 +9,7 @@ import msgspec
 import pytest
 
 from hopfleet.control.tenure import wait_for_vacancy
-from hopfleet.coordinator import mandate
+from hopfleet.coordinator.hosting import mandate
 from hopfleet.coordinator.state import KEEPER, STATE_KEY, Phase, Round, Seat, State
 from hopfleet.store import Highest
 

@@ -9,8 +9,8 @@ from hypothesis import strategies as st
 
 from hopfleet.control.tenure import ERA_KEY, claim, holder_key, wait_for_vacancy
 from hopfleet.coordinator.machines import FIRST_REST_S, Machine, Speedometer, shares
-from hopfleet.coordinator.placement import REPLICAS, Host, misplaced, preferences
 from hopfleet.coordinator.proxy import ProxiedStore, mount_proxy
+from hopfleet.coordinator.replicas.placement import REPLICAS, Host, misplaced, preferences
 from hopfleet.coordinator.state import KEEPER, KEEPERS, LEADER, STATE_KEY, Duty
 from hopfleet.net import Client, Denied, Role, Server
 from hopfleet.store.marks import JOB, MAP, Log, Marks, Segment, Term

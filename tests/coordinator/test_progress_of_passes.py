@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from hopfleet.coordinator.state import Phase, Round, State, decode_state, encode_state
 from hopfleet.coordinator.tallies import Tallies
-from hopfleet.shard.notebook import gather
+from hopfleet.planner.notebook import gather
 from hopfleet.shard.shard import Shard
 from tests.coordinator.test_rounds import status_from
 from tests.shard.test_inherited_rounds import NETWORK, stored

@@ -10,9 +10,9 @@ from msgspec.structs import replace
 from hopfleet.control.store import MAX_SWAP_BYTES
 from hopfleet.coordinator.catalogue import Catalogue, Worth, worth_keeping
 from hopfleet.coordinator.config import read_config
-from hopfleet.coordinator.recovery import fence_loaders, squared
+from hopfleet.coordinator.rounds.recovery import fence_loaders, squared
 from hopfleet.coordinator.state import Phase, Round, State, decode_state, encode_state
-from hopfleet.maps.manifest import FORMAT, Manifest, Missing, write_manifest
+from hopfleet.mapfile.manifest import FORMAT, Manifest, Missing, write_manifest
 from hopfleet.store import Fenced, NotKept, Pause
 from tests.coordinator.test_config import EXAMPLE
 from tests.support.maps import Sketch

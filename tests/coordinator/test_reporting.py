@@ -3,7 +3,8 @@
 import asyncio
 from unittest import mock
 
-from hopfleet.coordinator import calls, reporting
+from hopfleet.coordinator import calls
+from hopfleet.coordinator.rounds import reporting
 from hopfleet.net import Refused
 from tests.support.events import change
 

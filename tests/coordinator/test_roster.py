@@ -9,13 +9,13 @@ from types import SimpleNamespace
 
 import pytest
 
-from hopfleet.coordinator import founding
 from hopfleet.coordinator.config import read_config
-from hopfleet.coordinator.greetings import Basis
 from hopfleet.coordinator.replica import _Replica
-from hopfleet.coordinator.roster import Roster, admit
+from hopfleet.coordinator.replicas import founding
+from hopfleet.coordinator.replicas.greetings import Basis
+from hopfleet.coordinator.replicas.roster import Roster, admit
+from hopfleet.coordinator.replicas.stored_set import read_homes, store_list, store_newcomers
 from hopfleet.coordinator.state import State, encode_state
-from hopfleet.coordinator.stored_set import read_homes, store_list, store_newcomers
 from hopfleet.core.errors import InputError
 from hopfleet.fleet import upkeep
 from hopfleet.net import Server

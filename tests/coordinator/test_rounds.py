@@ -8,12 +8,12 @@ import msgspec
 import pytest
 
 from hopfleet.control.tenure import ERA_KEY
-from hopfleet.coordinator import render
 from hopfleet.coordinator.config import read_config
-from hopfleet.coordinator.forecast import PROBES_PER_TARGET, forecast
-from hopfleet.coordinator.loading import revised
+from hopfleet.coordinator.inputs.forecast import PROBES_PER_TARGET, forecast
+from hopfleet.coordinator.inputs.loading import revised
+from hopfleet.coordinator.rounds import render
+from hopfleet.coordinator.rounds.status import round_status
 from hopfleet.coordinator.state import STATE_KEY, Phase, Round, State, Tally, read_state
-from hopfleet.coordinator.status import round_status
 from hopfleet.coordinator.tallies import Tallies
 from hopfleet.coordinator.view import View
 from hopfleet.core.job import Budget, Settings

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from hopfleet.coordinator.status import _refresh
+from hopfleet.coordinator.rounds.status import _refresh
 from hopfleet.net import Unavailable
 from tests.coordinator.test_recovery import manifest, probing, rounds
 from tests.support.simulated_loop import simulate

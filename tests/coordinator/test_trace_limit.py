@@ -5,7 +5,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from hopfleet.coordinator import calls, roles
+from hopfleet.coordinator import calls
+from hopfleet.coordinator.hosting import roles
 from hopfleet.net import Unavailable
 
 

@@ -7,12 +7,13 @@ import pytest
 from msgspec.structs import replace
 
 from hopfleet.control.tenure import Holder, holder_key
-from hopfleet.coordinator import calls, reporting
+from hopfleet.coordinator import calls
 from hopfleet.coordinator.calls import Observed, Office
 from hopfleet.coordinator.detours import Junction, Route
-from hopfleet.coordinator.events import mount_events
+from hopfleet.coordinator.rounds import reporting
+from hopfleet.coordinator.rounds.events import mount_events
+from hopfleet.coordinator.rounds.status import _blinded, _unwatched
 from hopfleet.coordinator.state import State, as_record
-from hopfleet.coordinator.status import _blinded, _unwatched
 from hopfleet.core.events import Blindness, Kind
 from hopfleet.net import Role, Server, Unavailable
 from tests.coordinator.test_recovery import manifest, probing, rounds

@@ -17,7 +17,7 @@ import pytest
 
 from hopfleet.client import Client
 from hopfleet.coordinator.config import read_config
-from hopfleet.coordinator.reporting import FleetSink
+from hopfleet.coordinator.rounds.reporting import FleetSink
 from tests.fleet.conftest import Site
 from tests.support.deployment import Deployment
 from tests.support.etcd import needs_etcd

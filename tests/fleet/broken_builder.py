@@ -6,7 +6,7 @@ WHEN is `always`, or `findings` for whenever it is given more than the hop resul
 import sys
 
 from hopfleet.cli import main
-from hopfleet.coordinator import chores
+from hopfleet.coordinator.rounds import chores
 
 if __name__ == "__main__":
     when, build = sys.argv.pop(1), chores.build

@@ -12,16 +12,18 @@ import msgspec
 from msgspec.structs import replace
 
 from hopfleet.agent import routes
+from hopfleet.budget.keeper.identifier import Identifier
+from hopfleet.budget.keeper.keeper import Keeper
 from hopfleet.cli import main
 from hopfleet.control.embedded import EmbeddedStore
-from hopfleet.coordinator import chores, leader, loading, machines, replica, state, worker
+from hopfleet.coordinator import machines, replica, state, worker
+from hopfleet.coordinator.inputs import loading
 from hopfleet.coordinator.processes import kill
+from hopfleet.coordinator.rounds import chores, leader
 from hopfleet.coordinator.state import STATE_KEY
 from hopfleet.net import TlsNetwork, wire
 from hopfleet.planner.survey import Survey
 from hopfleet.shard.dispatcher import Dispatcher
-from hopfleet.shard.identifier import Identifier
-from hopfleet.shard.keeper import Keeper
 
 SLOW_START_S, LONG_STEP_S = 10, 7
 LATER = "99.0"

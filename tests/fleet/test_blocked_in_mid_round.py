@@ -1,7 +1,7 @@
 import pyarrow.parquet as pq
 
 from hopfleet.client import Client
-from hopfleet.maps.manifest import read_manifest
+from hopfleet.mapfile.manifest import read_manifest
 from hopfleet.net import free_addresses
 from tests.fleet.test_map import MAP, SLOW
 

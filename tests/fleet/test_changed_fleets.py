@@ -8,7 +8,7 @@ import psutil
 
 from hopfleet.client import Client
 from hopfleet.coordinator.processes import MAX_FAILURES
-from hopfleet.maps.manifest import read_manifest
+from hopfleet.mapfile.manifest import read_manifest
 from hopfleet.net import free_addresses
 from tests.fleet.test_map import MAP, SLOW
 from tests.fleet.test_mishaps import flawed

@@ -11,7 +11,7 @@ import pytest
 
 from hopfleet.coordinator import calls
 from hopfleet.lab.audit import audit
-from hopfleet.maps.manifest import read_manifest
+from hopfleet.mapfile.manifest import read_manifest
 from tests.fleet.conftest import Site
 from tests.support.etcd import needs_etcd
 from tests.support.machines import HOSTS, Machines, private_network

@@ -6,7 +6,7 @@ import subprocess
 import psutil
 import pytest
 
-from hopfleet.maps.manifest import read_manifest
+from hopfleet.mapfile.manifest import read_manifest
 from tests.support.maps import Sketch
 from tests.support.released import unpack
 from tests.support.rounds import assert_receipts_are_in

@@ -16,7 +16,7 @@ from hopfleet.client import Client
 from hopfleet.core import addresses
 from hopfleet.fleet.one_round import running_processes
 from hopfleet.lab.audit import audit
-from hopfleet.maps.manifest import read_manifest
+from hopfleet.mapfile.manifest import read_manifest
 from hopfleet.net import free_addresses
 from tests.support.etcd import needs_etcd
 from tests.support.lab import TINY

@@ -8,7 +8,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from hopfleet.lab.emulator import Network
-from hopfleet.maps.manifest import read_manifest
+from hopfleet.mapfile.manifest import read_manifest
 from tests.fleet.conftest import Site
 from tests.fleet.test_upgrade import MAP, assert_good_map, known_part, records
 from tests.support.released import unpack

@@ -7,7 +7,7 @@ from pathlib import Path
 import psutil
 
 from hopfleet.client import Client
-from hopfleet.maps.manifest import read_manifest
+from hopfleet.mapfile.manifest import read_manifest
 from hopfleet.net import free_addresses
 from tests.fleet.test_map import MAP, SLOW, probing
 from tests.support.deployment import Deployment

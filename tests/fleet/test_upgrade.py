@@ -11,7 +11,7 @@ import pytest
 from hopfleet.client import Client
 from hopfleet.lab.audit import audit
 from hopfleet.lab.emulator import Network
-from hopfleet.maps.manifest import read_manifest
+from hopfleet.mapfile.manifest import read_manifest
 from hopfleet.net import free_addresses
 from tests.fleet.conftest import Site
 from tests.support.released import unpack

@@ -11,7 +11,7 @@ import pytest
 
 from hopfleet.client import Client
 from hopfleet.coordinator.config import read_config
-from hopfleet.maps.manifest import read_manifest
+from hopfleet.mapfile.manifest import read_manifest
 from hopfleet.net import free_addresses
 from tests.fleet.test_map import MAP, SLOW, probing
 from tests.support.deployment import Deployment

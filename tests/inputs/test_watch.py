@@ -3,11 +3,11 @@
 import pytest
 
 from hopfleet.coordinator.config import JobFiles
-from hopfleet.coordinator.loading import revised
+from hopfleet.coordinator.inputs.loading import revised
 from hopfleet.core.errors import InputError
 from hopfleet.inputs import watch
-from hopfleet.maps import questions
 from hopfleet.maps.explain import detailed_route
+from hopfleet.maps.queries import questions
 from hopfleet.store.jobs import read_job, write_job
 from tests.support.maps import Sketch
 

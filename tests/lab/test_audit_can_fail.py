@@ -7,10 +7,10 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from hopfleet.budget.calendar import Calendar
-from hopfleet.planner.changes.gaps import Gaps
-from hopfleet.planner.changes.rechecks import Rechecks
-from hopfleet.planner.tracing.proving import Proving
-from hopfleet.shard.misses import Misses
+from hopfleet.budget.pricing.misses import Misses
+from hopfleet.planner.checks.gaps import Gaps
+from hopfleet.planner.checks.rechecks import Rechecks
+from hopfleet.planner.paths.tracing.proving import Proving
 from tests.support.lab import tiny
 from tests.support.scripted import Round
 
@@ -31,8 +31,8 @@ def turn_leases_off(monkeypatch):
     def pack_ids(claims):
         return msgpack.encode([id for id, *_ in claims])
 
-    monkeypatch.setattr("hopfleet.shard.keeper.Calendar", NoLeases)
-    monkeypatch.setattr("hopfleet.shard.booker.pack", pack_ids)
+    monkeypatch.setattr("hopfleet.budget.keeper.keeper.Calendar", NoLeases)
+    monkeypatch.setattr("hopfleet.budget.pricing.booker.pack", pack_ids)
 
 
 def test_without_leases_the_audit_finds_overruns(tmp_path, monkeypatch):
@@ -60,8 +60,8 @@ def test_without_leases_the_audit_finds_false_silent_hops(tmp_path, monkeypatch)
     monkeypatch.setattr(Gaps, "_ask_again", hear_nobody)
     monkeypatch.setattr(Misses, "_suspect", lambda *_: None)
     none = np.zeros((2, 0), int)
-    monkeypatch.setattr("hopfleet.maps.building.links._routers_in_gaps", lambda *_: none)
-    monkeypatch.setattr("hopfleet.maps.build.verified_links", lambda links, _: links)
+    monkeypatch.setattr("hopfleet.builder.links._routers_in_gaps", lambda *_: none)
+    monkeypatch.setattr("hopfleet.builder.build.verified_links", lambda links, _: links)
     network = tiny(1, agents=12, prefixes=400)
     Round(network, network.job(), tmp_path / "leased").check_promises()
 

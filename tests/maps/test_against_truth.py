@@ -13,12 +13,12 @@ from hopfleet.core.job import Settings
 from hopfleet.lab.emulator import evolve
 from hopfleet.lab.emulator.truth import Flows
 from hopfleet.lab.simulator import simulate
-from hopfleet.maps import traffic
 from hopfleet.maps.changes.history import path_history
 from hopfleet.maps.diff import diff
-from hopfleet.maps.drains import subjects, usage
 from hopfleet.maps.paths import routes
-from hopfleet.maps.questions import watched
+from hopfleet.maps.queries import traffic
+from hopfleet.maps.queries.drains import subjects, usage
+from hopfleet.maps.queries.questions import watched
 from hopfleet.maps.reader import Map
 from tests.support.lab import tiny
 

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
-from hopfleet.maps import arrays
+from hopfleet.core import arrays
 
 
 @pytest.fixture(params=[1, 30, 10**9])

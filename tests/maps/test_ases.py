@@ -12,14 +12,14 @@ from hopfleet.core.job import Settings
 from hopfleet.inputs.targets import read_origins
 from hopfleet.lab.simulator import simulate
 from hopfleet.maps import render
-from hopfleet.maps.ases import autonomous_system
 from hopfleet.maps.changes.scope import Only
 from hopfleet.maps.diff import diff
-from hopfleet.maps.drains import loads, usage
 from hopfleet.maps.explain import detailed_route
-from hopfleet.maps.overview import overview
+from hopfleet.maps.queries.ases import autonomous_system
+from hopfleet.maps.queries.drains import loads, usage
+from hopfleet.maps.queries.overview import overview
+from hopfleet.maps.queries.traffic import through_link, through_router
 from hopfleet.maps.reader import Map
-from hopfleet.maps.traffic import through_link, through_router
 from tests.support.lab import tiny
 from tests.support.maps import Sketch, prefix
 from tests.support.released import unpack

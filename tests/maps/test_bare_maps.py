@@ -5,12 +5,12 @@ from dataclasses import replace
 import pytest
 from typer.testing import CliRunner
 
+from hopfleet.builder.build import build
 from hopfleet.cli import app
 from hopfleet.core.findings import Ending
 from hopfleet.core.probes import Outcome
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.simulator import simulate
-from hopfleet.maps.build import build
 from hopfleet.maps.reader import Map
 from tests.support.lab import tiny
 from tests.support.maps import Sketch, ip, prefix

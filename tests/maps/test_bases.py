@@ -8,18 +8,18 @@ import pytest
 from hopfleet.core.findings import Ending
 from hopfleet.core.job import Settings
 from hopfleet.core.probes import Method, Outcome
+from hopfleet.evidence.ends import Basis
 from hopfleet.lab.emulator import Routers
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.routers import HOST
 from hopfleet.lab.emulator.tables import Fate
-from hopfleet.maps import index as ix
+from hopfleet.mapfile import index as ix
 from hopfleet.maps import render
 from hopfleet.maps.explain import detailed_route
-from hopfleet.maps.export.tables import csv
 from hopfleet.maps.paths import routes
-from hopfleet.maps.questions import unfinished, watched
+from hopfleet.maps.queries.export.tables import csv
+from hopfleet.maps.queries.questions import unfinished, watched
 from hopfleet.maps.reader import Map
-from hopfleet.topology.ends import Basis
 from tests.support.maps import Sketch, ip, prefix
 from tests.support.scripted import Round
 

@@ -4,8 +4,8 @@ import msgspec
 import pytest
 
 from hopfleet.core.findings import Ending, Signals
-from hopfleet.maps import traffic
 from hopfleet.maps.paths import routes
+from hopfleet.maps.queries import traffic
 from tests.support.known import known_issue
 from tests.support.maps import Sketch, ip, path_of
 

@@ -6,13 +6,13 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from hopfleet.builder import compact, selection, spill
 from hopfleet.core.errors import InputError
 from hopfleet.core.findings import NO_PREFIX, SCHEMAS, Ending, Purpose
 from hopfleet.core.probes import Method, Outcome
 from hopfleet.inputs import parse_prefix
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.simulator import simulate
-from hopfleet.maps.building import compact, selection, spill
 from hopfleet.maps.reader import Map
 from tests.support.maps import Sketch, ip, path_of, prefix
 
@@ -92,7 +92,7 @@ def test_parts_and_batch_sizes_change_nothing(tmp_path, monkeypatch):
     monkeypatch.setattr(selection, "ROWS_PER_PART", 7)
     monkeypatch.setattr(selection, "ROWS_PER_SLICE", 5)
     monkeypatch.setattr(spill, "ROWS_PER_BLOCK", 2)
-    monkeypatch.setattr("hopfleet.maps.index.REPLIES_PER_TASK", 4)
+    monkeypatch.setattr("hopfleet.mapfile.index.REPLIES_PER_TASK", 4)
     monkeypatch.setattr(compact, "MAX_LOOSE_BATCHES", 4)
     map_ = sketch.build(tmp_path / "parts")
     assert len(list((tmp_path / "parts/hops.parquet").iterdir())) == 9

@@ -10,7 +10,7 @@ from typer.testing import CliRunner
 
 from hopfleet.cli import app
 from hopfleet.core.errors import InputError
-from hopfleet.maps.checksums import Damaged
+from hopfleet.mapfile.checksums import Damaged
 from hopfleet.maps.reader import Map
 from tests.support.maps import Sketch, ip, prefix
 from tests.support.released import unpack
@@ -68,7 +68,7 @@ def test_damage_to_any_index_file_is_named(tmp_path):
 
 
 def test_path_checks_the_blocks_that_it_reads_and_no_others(tmp_path, monkeypatch):
-    monkeypatch.setattr("hopfleet.maps.checksums.BLOCK", 1024)
+    monkeypatch.setattr("hopfleet.mapfile.checksums.BLOCK", 1024)
     build(tmp_path / "map")
     right = {command: run(*command) for command in (PATHS, EXPLAINED, ("router", ip(3)))}
     random, outcomes = np.random.default_rng(2), set()

@@ -6,9 +6,10 @@ import pyarrow.parquet as pq
 import pytest
 
 from hopfleet.core.probes import Outcome
-from hopfleet.maps import questions, render
+from hopfleet.mapfile.index import Times
+from hopfleet.maps import render
 from hopfleet.maps.explain import detailed_route
-from hopfleet.maps.index import Times
+from hopfleet.maps.queries import questions
 from tests.support.maps import Sketch, ip, prefix, short
 
 

@@ -2,10 +2,10 @@ import pytest
 
 from hopfleet.core.errors import InputError
 from hopfleet.core.findings import Ending
-from hopfleet.maps import traffic
 from hopfleet.maps.changes.history import path_history
 from hopfleet.maps.changes.scope import Only
 from hopfleet.maps.diff import diff
+from hopfleet.maps.queries import traffic
 from tests.support.maps import Sketch, ip, prefix, short
 
 

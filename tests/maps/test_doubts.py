@@ -5,8 +5,8 @@ import pytest
 
 from hopfleet.core.findings import Ending, Purpose
 from hopfleet.core.probes import Outcome
-from hopfleet.maps import index as ix
-from hopfleet.maps.arcs import find_entrances
+from hopfleet.mapfile import index as ix
+from hopfleet.mapfile.arcs import find_entrances
 from hopfleet.maps.paths import routes
 from tests.support.maps import Sketch, path_of
 

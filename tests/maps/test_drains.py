@@ -10,9 +10,9 @@ from typer.testing import CliRunner
 from hopfleet.cli import app
 from hopfleet.core.errors import InputError
 from hopfleet.inputs import read_pairs
-from hopfleet.maps import traffic
-from hopfleet.maps.drains import usage
-from hopfleet.maps.export.tables import csv_lines
+from hopfleet.maps.queries import traffic
+from hopfleet.maps.queries.drains import usage
+from hopfleet.maps.queries.export.tables import csv_lines
 from tests.support.maps import Sketch, ip, prefix
 
 # Two diamonds in a row.

@@ -1,7 +1,7 @@
 import pytest
 
+from hopfleet.builder.estimate import wilson
 from hopfleet.core.findings import Purpose
-from hopfleet.maps.building.estimate import wilson
 from tests.support.maps import Sketch, path_of
 
 PREFIXES = 100

@@ -11,7 +11,7 @@ from ripe.atlas.sagan import Result
 from hopfleet.core.errors import InputError
 from hopfleet.core.findings import NO_PREFIX, Purpose
 from hopfleet.core.probes import Outcome
-from hopfleet.maps.export import export, traces
+from hopfleet.maps.queries.export import export, traces
 from tests.support.maps import Sketch, ip, prefix
 
 NAME = "=<core> & \"1\", 'é'"

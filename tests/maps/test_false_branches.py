@@ -5,9 +5,9 @@ import tracemalloc
 import pytest
 
 from hopfleet.core.addresses import parse
+from hopfleet.core.arrays import packed
 from hopfleet.core.findings import Ending, Purpose, Signals
 from hopfleet.core.probes import PORT_UNREACHABLE, Outcome
-from hopfleet.maps.arrays import packed
 from hopfleet.maps.paths import routes
 from tests.maps.test_branches import infer, measure, one_budget, one_router
 from tests.support.known import known_issue

@@ -1,7 +1,7 @@
 """Two routers may be adjacent, and also joined across a silent hop."""
 
-from hopfleet.maps.export import graphs
-from hopfleet.maps.questions import neighbourhood
+from hopfleet.maps.queries.export import graphs
+from hopfleet.maps.queries.questions import neighbourhood
 from tests.support.maps import Sketch, ip
 
 

@@ -3,12 +3,12 @@
 import pyarrow.parquet as pq
 import pytest
 
-from hopfleet.maps import traffic
 from hopfleet.maps.changes.scope import Only
 from hopfleet.maps.diff import diff
 from hopfleet.maps.explain import detailed_route
-from hopfleet.maps.export.graphs import graphml
-from hopfleet.maps.questions import neighbourhood, unseen
+from hopfleet.maps.queries import traffic
+from hopfleet.maps.queries.export.graphs import graphml
+from hopfleet.maps.queries.questions import neighbourhood, unseen
 from hopfleet.maps.reader import Map
 from tests.support.maps import Sketch, ip, prefix
 

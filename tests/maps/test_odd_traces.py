@@ -10,9 +10,9 @@ import pytest
 from hopfleet.api.live import live_trace
 from hopfleet.core.findings import Ending
 from hopfleet.core.probes import Outcome
+from hopfleet.evidence.hops import results_in
 from hopfleet.maps.explain import detailed_route
-from hopfleet.maps.hops import results_in
-from hopfleet.maps.questions import watched
+from hopfleet.maps.queries.questions import watched
 from tests.support.maps import Sketch, ip, prefix
 
 PAIRS = 300

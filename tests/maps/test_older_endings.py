@@ -5,7 +5,7 @@ from dataclasses import replace
 import pytest
 
 from hopfleet.lab.emulator.tables import Fate
-from hopfleet.maps import index as ix
+from hopfleet.mapfile import index as ix
 from tests.maps.test_watched_traces import ENDINGS, PROMPT, answers, by_source, drawn, watch_all
 
 

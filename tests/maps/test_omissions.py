@@ -1,7 +1,7 @@
 """A map says what it lacks."""
 
 from hopfleet.core.findings import Ending
-from hopfleet.maps.manifest import Missing
+from hopfleet.mapfile.manifest import Missing
 from tests.support.maps import Sketch, path_of
 
 

@@ -10,11 +10,11 @@ import pytest
 
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.simulator import simulate
-from hopfleet.maps import traffic
 from hopfleet.maps.changes.scope import Only
 from hopfleet.maps.diff import diff
-from hopfleet.maps.drains import usage
 from hopfleet.maps.paths import routes
+from hopfleet.maps.queries import traffic
+from hopfleet.maps.queries.drains import usage
 from hopfleet.maps.reader import Map
 
 VANTAGES = 3

@@ -7,7 +7,7 @@ import pytest
 
 from hopfleet.core.findings import Ending
 from hopfleet.inputs import parse_prefix
-from hopfleet.maps.questions import unfinished
+from hopfleet.maps.queries.questions import unfinished
 from tests.support.maps import Sketch, prefix
 
 

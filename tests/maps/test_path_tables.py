@@ -14,10 +14,10 @@ from hopfleet.core.probes import MAX_HOP_LIMIT, Outcome
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Quirk
 from hopfleet.lab.simulator import simulate
-from hopfleet.maps.bulk import json_lines
-from hopfleet.maps.export import export
 from hopfleet.maps.inference import _engine, classes
 from hopfleet.maps.paths import routes
+from hopfleet.maps.queries.bulk import json_lines
+from hopfleet.maps.queries.export import export
 from hopfleet.maps.reader import Map
 from tests.support.lab import tiny
 from tests.support.manual import blocks

@@ -7,10 +7,10 @@ import pytest
 
 from hopfleet.core.errors import InputError
 from hopfleet.core.findings import Ending
-from hopfleet.maps import traffic
-from hopfleet.maps.drains import sampled_usage, usage
 from hopfleet.maps.paths import routes
-from hopfleet.maps.questions import neighbourhood, unfinished, unseen, watched
+from hopfleet.maps.queries import traffic
+from hopfleet.maps.queries.drains import sampled_usage, usage
+from hopfleet.maps.queries.questions import neighbourhood, unfinished, unseen, watched
 from tests.support.maps import Sketch, ip, prefix, short
 
 

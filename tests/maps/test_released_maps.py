@@ -6,7 +6,7 @@ from typing import get_type_hints
 import numpy as np
 import pytest
 
-from hopfleet.maps.index import Index
+from hopfleet.mapfile.index import Index
 from hopfleet.maps.paths import routes
 from hopfleet.maps.reader import Map
 from tests.support.released import unpack

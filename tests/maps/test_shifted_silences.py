@@ -4,9 +4,9 @@ inferred detour that the vantage's flows never take would put it where a router 
 import pytest
 
 from hopfleet.core.findings import Ending
+from hopfleet.evidence.ends import Basis
 from hopfleet.maps.answers import Hop
 from hopfleet.maps.paths import routes
-from hopfleet.topology.ends import Basis
 from tests.maps.test_branches import measure
 from tests.maps.test_false_branches import graft
 from tests.support.maps import Sketch, path_of

@@ -1,8 +1,8 @@
 import numpy as np
 
-from hopfleet.maps.arrays import strings, texts
-from hopfleet.maps.labels import prefix_texts
-from hopfleet.maps.spelling import address_column, prefix_column
+from hopfleet.core.arrays import strings, texts
+from hopfleet.mapfile.labels import prefix_texts
+from hopfleet.mapfile.spelling import address_column, prefix_column
 
 
 def test_columns_equal_the_c_librarys_text_for_every_pattern_of_zeros():

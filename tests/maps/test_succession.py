@@ -8,11 +8,11 @@ from types import SimpleNamespace
 import pytest
 from msgspec import structs
 
-from hopfleet.coordinator import chores
+from hopfleet.coordinator.rounds import chores
 from hopfleet.coordinator.state import Phase, State
 from hopfleet.coordinator.state import Round as Record
 from hopfleet.lab.emulator.drawing import Drawing
-from hopfleet.maps.manifest import Estimate, Interval, Missing, read_manifest
+from hopfleet.mapfile.manifest import Estimate, Interval, Missing, read_manifest
 from hopfleet.maps.reader import Map
 from hopfleet.maps.succession import lacking
 from tests.shard.test_absences import cut_off

@@ -3,10 +3,11 @@
 import msgspec
 import pytest
 
-from hopfleet.maps import render, traffic
-from hopfleet.maps.drains import usage
+from hopfleet.maps import render
 from hopfleet.maps.explain import detailed_route
 from hopfleet.maps.paths import routes
+from hopfleet.maps.queries import traffic
+from hopfleet.maps.queries.drains import usage
 from hopfleet.maps.reader import Map
 from tests.maps.test_branches import measure
 from tests.support.maps import Sketch, ip, prefix

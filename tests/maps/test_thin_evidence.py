@@ -6,11 +6,11 @@ import pytest
 
 from hopfleet.core.probes import Outcome
 from hopfleet.inputs import parse_pairs
+from hopfleet.mapfile.index import LinkViews
 from hopfleet.maps.changes import render
 from hopfleet.maps.changes.history import path_history
 from hopfleet.maps.diff import diff, pair_changes
 from hopfleet.maps.explain import detailed_route
-from hopfleet.maps.index import LinkViews
 from tests.maps.test_changed_pairs import built, changes, traced
 from tests.maps.test_delays import timed
 from tests.support.maps import Sketch, prefix, short

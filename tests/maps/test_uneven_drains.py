@@ -7,7 +7,7 @@ import pytest
 from hopfleet.core.findings import Ending
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate
-from hopfleet.maps import traffic
+from hopfleet.maps.queries import traffic
 from tests.maps.test_ways_round import Drains
 from tests.support.maps import Sketch, ip
 

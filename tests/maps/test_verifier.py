@@ -5,9 +5,9 @@ import pytest
 
 from hopfleet.core.findings import Ending, Signals
 from hopfleet.core.probes import Outcome
+from hopfleet.evidence.ends import Basis
 from hopfleet.maps import render
 from hopfleet.maps.explain import detailed_route
-from hopfleet.topology.ends import Basis
 from tests.support.known import known_issue
 from tests.support.maps import Sketch, ip, path_of, prefix
 

@@ -8,7 +8,7 @@ from hopfleet.core.findings import Ending
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import render
 from hopfleet.maps.explain import detailed_route
-from hopfleet.maps.questions import watched
+from hopfleet.maps.queries.questions import watched
 from tests.support.maps import Sketch, ip, prefix
 
 

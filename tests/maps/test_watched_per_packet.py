@@ -6,7 +6,7 @@ import pytest
 
 from hopfleet.core.findings import Ending
 from hopfleet.core.probes import TIMINGS, Outcome
-from hopfleet.maps.questions import watched
+from hopfleet.maps.queries.questions import watched
 from tests.support.maps import Sketch, ip, path_of
 
 

@@ -14,9 +14,9 @@ from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate
 from hopfleet.lab.simulator import simulate
 from hopfleet.lab.simulator.agents import _flow_fields
-from hopfleet.maps import index as ix
+from hopfleet.mapfile import index as ix
 from hopfleet.maps.explain import detailed_route
-from hopfleet.maps.questions import watched
+from hopfleet.maps.queries.questions import watched
 from hopfleet.maps.reader import Map
 from hopfleet.planner.probing import Flows
 from tests.support.maps import Sketch, path_of, prefix

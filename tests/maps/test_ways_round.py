@@ -11,10 +11,11 @@ from hopfleet.core.findings import Signals
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Hashed, Source
 from hopfleet.lab.simulator import simulate
-from hopfleet.maps import render, traffic, words
-from hopfleet.maps.drains import usage
+from hopfleet.mapfile.index import Identities
+from hopfleet.maps import render, words
 from hopfleet.maps.explain import detailed_route
-from hopfleet.maps.index import Identities
+from hopfleet.maps.queries import traffic
+from hopfleet.maps.queries.drains import usage
 from hopfleet.maps.reader import Map
 from tests.support.known import known_issue
 from tests.support.lab import tiny

@@ -2,8 +2,9 @@
 
 import pytest
 
-from hopfleet.maps import render, traffic
-from hopfleet.maps.drains import usage
+from hopfleet.maps import render
+from hopfleet.maps.queries import traffic
+from hopfleet.maps.queries.drains import usage
 from tests.support.maps import Sketch, ip, prefix
 
 # Routers a and b are joined by two wires, each a /64.

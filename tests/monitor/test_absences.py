@@ -5,7 +5,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from hopfleet.coordinator import monitoring
+from hopfleet.coordinator.hosting import monitoring
 from hopfleet.core.tasks import Future
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.simulator import Incident, Mishap

@@ -7,8 +7,8 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from hopfleet.coordinator import monitoring
 from hopfleet.coordinator.catalogue import Catalogue
+from hopfleet.coordinator.hosting import monitoring
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.simulator import simulate
 from hopfleet.lab.simulator.watch import Watch

@@ -7,12 +7,12 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from hopfleet.core.arrays import octets
 from hopfleet.core.job import Budget, Job, Settings, Targets
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Source
 from hopfleet.lab.simulator import simulate
 from hopfleet.lab.simulator.watch import Watch
-from hopfleet.maps.arrays import octets
 from hopfleet.maps.reader import Map
 from hopfleet.monitor.charts import Chart
 from hopfleet.monitor.monitor import Monitor

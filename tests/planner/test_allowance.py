@@ -3,8 +3,8 @@
 import pytest
 
 from hopfleet.planner.allowance import Allowance, has_room
-from hopfleet.planner.steps.loops import turn_back
-from hopfleet.planner.steps.search import Search
+from hopfleet.planner.paths.steps.loops import turn_back
+from hopfleet.planner.paths.steps.search import Search
 from tests.planner.test_rare_ways import draw, planted
 from tests.support.instant import InstantProber, address
 

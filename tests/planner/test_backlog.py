@@ -9,8 +9,8 @@ from hopfleet.core.job import Settings
 from hopfleet.lab.simulator.faults import Conditions, Incident, Mishap, random_conditions
 from hopfleet.planner import constants
 from hopfleet.planner.blocks import blocks_of
+from hopfleet.planner.notebook import gather
 from hopfleet.planner.survey import Survey
-from hopfleet.shard.notebook import gather
 from tests.support.lab import tiny
 from tests.support.scripted import Round
 

@@ -8,13 +8,13 @@ import pytest
 from hopfleet.core.findings import SCHEMAS, Ending
 from hopfleet.core.job import Prefix
 from hopfleet.core.probes import Method
+from hopfleet.evidence.loops import readings
+from hopfleet.evidence.trace import WayBack
 from hopfleet.lab.emulator import SIZES, generate
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Filter, Hashed, Quirk, Source
-from hopfleet.planner.census.trace import Trace
+from hopfleet.planner.last_hops.trace import Trace
 from hopfleet.planner.probing import Flow
-from hopfleet.topology.loops import readings
-from hopfleet.topology.trace import WayBack
 from tests.support.census import Count
 from tests.support.graphs import address
 

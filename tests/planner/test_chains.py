@@ -7,9 +7,9 @@ from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Future
 from hopfleet.planner import constants
 from hopfleet.planner.model.tree import Destination, Tree
-from hopfleet.planner.steps.spanning import Spanning
-from hopfleet.planner.tracing.reading import Reading
-from hopfleet.planner.tracing.tracer import Stage, Tracer
+from hopfleet.planner.paths.steps.spanning import Spanning
+from hopfleet.planner.paths.tracing.reading import Reading
+from hopfleet.planner.paths.tracing.tracer import Stage, Tracer
 from tests.support.instant import InstantProber, address
 from tests.support.lab import tiny
 

@@ -5,7 +5,7 @@ from itertools import pairwise
 import pytest
 
 from hopfleet.planner.model.tree import Evidence, Tree
-from hopfleet.planner.steps.checks import _has_rival, check_steps
+from hopfleet.planner.paths.steps.checks import _has_rival, check_steps
 from tests.planner.test_chains import VANTAGES, bench
 from tests.support.instant import address
 

@@ -6,11 +6,11 @@ from hopfleet.core.findings import Ending
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate
 from hopfleet.maps.answers import Share
+from hopfleet.maps.queries.traffic import through_router
 from hopfleet.maps.reader import Map
-from hopfleet.maps.traffic import through_router
 from hopfleet.planner import allowance
 from hopfleet.planner.mapping.origin import Origin
-from hopfleet.planner.membership import Comparison, places
+from hopfleet.planner.paths.membership import Comparison, places
 from tests.planner.test_origins import rows
 from tests.planner.test_path_ends import play
 from tests.support.known import bounded

@@ -4,7 +4,7 @@ import pytest
 
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate
-from hopfleet.planner.census.inquiry import Inquiry
+from hopfleet.planner.last_hops.inquiry import Inquiry
 from tests.planner.test_census import count_right, requests_at
 from tests.planner.test_passing_ends import ENDINGS, KINDS, as_one_origin, check, disturb, sites
 from tests.support.census import Count

@@ -11,12 +11,12 @@ from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Fragments, Hashed
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
 from hopfleet.planner import constants
-from hopfleet.planner.census.asker import NOBODY
-from hopfleet.planner.census.view import View
+from hopfleet.planner.last_hops.asker import NOBODY
+from hopfleet.planner.last_hops.view import View
 from hopfleet.planner.mapping.repairs import Repairs
+from hopfleet.planner.notebook import gather
 from hopfleet.planner.survey import Survey
 from hopfleet.shard import credit
-from hopfleet.shard.notebook import gather
 from tests.planner.test_rerouting import play, restarts
 from tests.support.lab import tiny
 from tests.support.scripted import Round

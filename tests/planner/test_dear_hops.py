@@ -6,7 +6,7 @@ from hopfleet.core.addresses import parse
 from hopfleet.core.bookings import NAMELESS
 from hopfleet.planner.model.graph import THE_TARGET
 from hopfleet.planner.model.tree import Evidence
-from hopfleet.planner.steps.search import Search
+from hopfleet.planner.paths.steps.search import Search
 from tests.planner.test_checks import links
 from tests.planner.test_rare_ways import planted
 from tests.support.instant import address

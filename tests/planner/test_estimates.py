@@ -10,8 +10,8 @@ from hopfleet.lab.simulator import simulate
 from hopfleet.maps.paths import routes
 from hopfleet.maps.reader import Map
 from hopfleet.planner import constants
-from hopfleet.planner.steps.sample import sample_of
-from hopfleet.shard.notebook import Notebook
+from hopfleet.planner.notebook import Notebook
+from hopfleet.planner.paths.steps.sample import sample_of
 from tests.support.lab import tiny
 
 

@@ -4,9 +4,9 @@ import itertools
 
 import pytest
 
-from hopfleet.planner.changes.departures import Departures
+from hopfleet.planner.checks.departures import Departures
+from hopfleet.planner.hop_rows import HopRows
 from hopfleet.planner.repeats import sent_in
-from hopfleet.shard.hop_rows import HopRows
 from tests.planner.test_chains import bench
 from tests.support.instant import address
 

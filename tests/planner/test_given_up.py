@@ -3,7 +3,7 @@
 import pytest
 
 from hopfleet.core.job import Settings
-from hopfleet.planner.census.inquiry import Inquiry
+from hopfleet.planner.last_hops.inquiry import Inquiry
 from tests.support.scripted import Script
 
 

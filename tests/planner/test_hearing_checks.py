@@ -4,7 +4,7 @@ from random import Random
 
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.planner import constants
-from hopfleet.planner.census.vantages import Vantages
+from hopfleet.planner.last_hops.vantages import Vantages
 from hopfleet.planner.probing import Flows
 from tests.support.census import TimedProber
 

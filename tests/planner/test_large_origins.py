@@ -2,11 +2,11 @@
 
 from collections import Counter
 
+from hopfleet.budget.pricing.witness import Witness
 from hopfleet.core.bookings import SEEKING
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate
 from hopfleet.lab.simulator import simulate
-from hopfleet.shard.witness import Witness
 
 
 def test_a_reviews_silences_are_charged_past_each_last_hop(tmp_path, monkeypatch):

@@ -13,7 +13,7 @@ from hopfleet.lab.simulator import simulate
 from hopfleet.maps.paths import routes
 from hopfleet.maps.reader import Map
 from hopfleet.planner import constants
-from hopfleet.planner.steps import effort
+from hopfleet.planner.paths.steps import effort
 from tests.support.known import bounded
 from tests.support.lab import tiny
 from tests.support.released import unpack

@@ -4,9 +4,9 @@ from random import Random
 
 from hopfleet.core.findings import Ending
 from hopfleet.core.probes import Outcome
-from hopfleet.planner.census import End
-from hopfleet.planner.tracing.leads import Leads, note_ends
-from hopfleet.planner.tracing.tracer import Tracer
+from hopfleet.planner.last_hops import End
+from hopfleet.planner.paths.tracing.leads import Leads, note_ends
+from hopfleet.planner.paths.tracing.tracer import Tracer
 from tests.support.instant import InstantProber, address
 from tests.support.lab import tiny
 

@@ -4,7 +4,7 @@ import pytest
 
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Filter, Source
-from hopfleet.planner.census.waves import doubling
+from hopfleet.planner.last_hops.waves import doubling
 from tests.support.census import Count
 
 

@@ -3,11 +3,11 @@
 import pytest
 
 from hopfleet.core.findings import Ending
+from hopfleet.evidence.ends import Basis
 from hopfleet.lab.emulator import SIZES
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.profiles import Profile
 from hopfleet.lab.emulator.tables import Fate, Filter, Hashed, PortReply, Quirk, Source
-from hopfleet.topology.ends import Basis
 from tests.support.census import Count
 from tests.support.known import known_issue
 from tests.support.scripted import Round

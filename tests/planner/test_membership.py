@@ -8,14 +8,14 @@ import pytest
 
 from hopfleet.core.findings import Ending
 from hopfleet.core.probes import Outcome
-from hopfleet.planner.census import End
-from hopfleet.planner.membership import Comparison, Part, Table
-from hopfleet.planner.membership.contrast import MISSED, flows_to_meet
+from hopfleet.planner.last_hops import End
 from hopfleet.planner.model.tree import Destination, Evidence, Tree
-from hopfleet.planner.steps.grafting import Border
-from hopfleet.planner.steps.search import Search
-from hopfleet.planner.steps.spanning import Spanning
-from hopfleet.planner.tracing.tracer import Tracer
+from hopfleet.planner.paths.membership import Comparison, Part, Table
+from hopfleet.planner.paths.membership.contrast import MISSED, flows_to_meet
+from hopfleet.planner.paths.steps.grafting import Border
+from hopfleet.planner.paths.steps.search import Search
+from hopfleet.planner.paths.steps.spanning import Spanning
+from hopfleet.planner.paths.tracing.tracer import Tracer
 from tests.planner.test_rare_ways import draw, planted
 from tests.support.instant import InstantProber, address
 from tests.support.maps import Sketch

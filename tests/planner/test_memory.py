@@ -5,7 +5,7 @@ import gc
 import pytest
 
 from hopfleet.lab.emulator.drawing import Drawing
-from hopfleet.planner.census.block import Block
+from hopfleet.planner.last_hops.block import Block
 from hopfleet.planner.model.tree import Tree
 from tests.planner.test_path_ends import play
 from tests.support.lab import tiny

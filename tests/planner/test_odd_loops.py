@@ -6,11 +6,11 @@ import pytest
 
 from hopfleet.core.addresses import parse
 from hopfleet.core.findings import Ending
+from hopfleet.evidence.ends import Basis
 from hopfleet.lab.emulator import SIZES, Routers
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.profiles import Profile
 from hopfleet.lab.emulator.tables import Fate, Hashed, PortReply, Quirk, Source
-from hopfleet.topology.ends import Basis
 from tests.planner.test_loop_ends import ends, lone_loops
 from tests.support.census import Count
 

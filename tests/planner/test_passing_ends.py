@@ -14,9 +14,9 @@ from hopfleet.lab.simulator import Conditions, Incident, Mishap
 from hopfleet.maps.explain import detailed_route
 from hopfleet.maps.reader import Map
 from hopfleet.planner.allowance import Allowance
-from hopfleet.planner.census.appeals import Appeals
+from hopfleet.planner.last_hops.appeals import Appeals
+from hopfleet.planner.notebook import to_findings
 from hopfleet.planner.probing import Flows
-from hopfleet.shard.notebook import to_findings
 from tests.support.census import Count
 from tests.support.scripted import Round
 

@@ -5,14 +5,14 @@ from itertools import product
 
 import pytest
 
+from hopfleet.builder.build import build
 from hopfleet.core.job import Settings
 from hopfleet.lab.audit import audit
 from hopfleet.lab.emulator import Routers
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
-from hopfleet.maps.build import build
-from hopfleet.shard.notebook import gather
+from hopfleet.planner.notebook import gather
 from tests.shard.test_deep_outages import check_whole
 from tests.support.scripted import Round
 

@@ -4,13 +4,13 @@ import pyarrow.parquet as pq
 import pytest
 
 from hopfleet.core.addresses import parse
+from hopfleet.core.arrays import packed
 from hopfleet.core.job import Settings
 from hopfleet.core.probes import PORT_UNREACHABLE, Method, Outcome
 from hopfleet.lab.emulator import Routers
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate
 from hopfleet.lab.simulator import simulate
-from hopfleet.maps.arrays import packed
 from hopfleet.maps.explain import detailed_route
 from hopfleet.maps.reader import Map
 

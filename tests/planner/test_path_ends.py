@@ -9,9 +9,9 @@ from hopfleet.core.job import Settings
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Filter
 from hopfleet.maps.paths import routes
-from hopfleet.maps.questions import watched
+from hopfleet.maps.queries.questions import watched
 from hopfleet.maps.reader import Map
-from hopfleet.planner.membership import places
+from hopfleet.planner.paths.membership import places
 from tests.support.known import known_issue
 from tests.support.scripted import Round
 

@@ -7,8 +7,8 @@ import pytest
 
 from hopfleet.core.addresses import parse
 from hopfleet.core.probes import Method, Outcome
+from hopfleet.planner.paths.tracing.proving import Proving
 from hopfleet.planner.probing import Flow
-from hopfleet.planner.tracing.proving import Proving
 from tests.support.instant import InstantProber, address
 from tests.support.known import known_issue
 

@@ -6,13 +6,13 @@ import pytest
 
 from hopfleet.lab.emulator import Routers
 from hopfleet.lab.emulator.drawing import Drawing
-from hopfleet.planner.membership import Comparison, Part, Table
 from hopfleet.planner.model.tree import Evidence
-from hopfleet.planner.steps.checks import check_steps
-from hopfleet.planner.steps.loops import turn_back
-from hopfleet.planner.steps.search import Search
-from hopfleet.planner.tracing.leads import Leads
-from hopfleet.planner.tracing.proving import Proving
+from hopfleet.planner.paths.membership import Comparison, Part, Table
+from hopfleet.planner.paths.steps.checks import check_steps
+from hopfleet.planner.paths.steps.loops import turn_back
+from hopfleet.planner.paths.steps.search import Search
+from hopfleet.planner.paths.tracing.leads import Leads
+from hopfleet.planner.paths.tracing.proving import Proving
 from tests.planner.test_chains import VANTAGES, bench
 from tests.planner.test_checks import links
 from tests.support.instant import address

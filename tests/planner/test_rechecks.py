@@ -2,10 +2,10 @@
 
 import pytest
 
+from hopfleet.evidence.outages import OUTAGE_S
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Hashed
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
-from hopfleet.topology.outages import OUTAGE_S
 from tests.planner.test_passing_ends import KINDS, disturb, retraced  # noqa: F401
 from tests.shard.test_deep_outages import check_whole
 from tests.support.scripted import Round

@@ -9,7 +9,7 @@ from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Hashed, Source
 from hopfleet.lab.simulator import Conditions
 from hopfleet.lab.simulator.faults import Incident, Mishap
-from hopfleet.shard.notebook import gather
+from hopfleet.planner.notebook import gather
 from tests.planner.test_path_ends import play
 from tests.support.known import known_issue
 from tests.support.scripted import Round

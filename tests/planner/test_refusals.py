@@ -13,9 +13,9 @@ from hopfleet.lab.emulator import Routers
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
-from hopfleet.maps.bulk import path_table
 from hopfleet.maps.explain import detailed_route
 from hopfleet.maps.inference.engine import Pairs
+from hopfleet.maps.queries.bulk import path_table
 from hopfleet.maps.reader import Map
 from tests.support.scripted import Round
 

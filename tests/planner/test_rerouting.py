@@ -13,11 +13,11 @@ from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Hashed
 from hopfleet.lab.simulator import Conditions
 from hopfleet.lab.simulator.faults import Incident, Mishap
-from hopfleet.maps.manifest import read_manifest
+from hopfleet.mapfile.manifest import read_manifest
 from hopfleet.maps.reader import Map
 from hopfleet.planner import constants
-from hopfleet.planner.changes.rerouting import Rerouting
-from hopfleet.shard.notebook import gather, to_findings
+from hopfleet.planner.checks.rerouting import Rerouting
+from hopfleet.planner.notebook import gather, to_findings
 from hopfleet.shard.shard import Shard
 from tests.support.scripted import Round
 

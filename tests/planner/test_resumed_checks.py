@@ -4,9 +4,9 @@ import pytest
 
 from hopfleet.core.findings import RECHECK, Purpose
 from hopfleet.core.probes import Method, Outcome, Result
-from hopfleet.planner.changes.rechecks import Rechecks
-from hopfleet.shard.notebook import Notebook, gather
-from hopfleet.topology.outages import OUTAGE_S, REFUTING
+from hopfleet.evidence.outages import OUTAGE_S, REFUTING
+from hopfleet.planner.checks.rechecks import Rechecks
+from hopfleet.planner.notebook import Notebook, gather
 from tests.planner.test_proving import TARGET, Bench
 from tests.support.instant import InstantProber, address
 

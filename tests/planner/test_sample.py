@@ -8,8 +8,8 @@ from msgspec.structs import asdict
 
 from hopfleet.core.findings import SCHEMAS, Purpose
 from hopfleet.core.probes import Outcome
-from hopfleet.planner.steps.sample import Sample, sample_of
-from hopfleet.planner.tracing.tracer import Tracer
+from hopfleet.planner.paths.steps.sample import Sample, sample_of
+from hopfleet.planner.paths.tracing.tracer import Tracer
 from tests.support.instant import InstantProber, address
 from tests.support.maps import Sketch
 

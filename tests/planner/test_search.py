@@ -4,13 +4,13 @@ from math import comb
 
 import pytest
 
+from hopfleet.evidence.rules import flows_needed
 from hopfleet.planner import constants
 from hopfleet.planner.model.graph import Graph
 from hopfleet.planner.model.tree import Destination, Evidence, Tree
-from hopfleet.planner.steps import effort
-from hopfleet.planner.steps.effort import Aim, flows_due, stopping_point
-from hopfleet.planner.steps.search import Search
-from hopfleet.topology.rules import flows_needed
+from hopfleet.planner.paths.steps import effort
+from hopfleet.planner.paths.steps.effort import Aim, flows_due, stopping_point
+from hopfleet.planner.paths.steps.search import Search
 from tests.planner.test_checks import links
 from tests.planner.test_rare_ways import draw, planted
 from tests.support.instant import address

@@ -7,17 +7,17 @@ from itertools import product
 
 import pytest
 
+from hopfleet.builder.build import build
 from hopfleet.core.addresses import parse
 from hopfleet.core.job import Settings
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Source
 from hopfleet.lab.simulator import Conditions, simulate
 from hopfleet.lab.simulator.faults import Incident, Mishap
-from hopfleet.maps.build import build
 from hopfleet.maps.paths import routes
 from hopfleet.maps.reader import Map
 from hopfleet.planner import allowance
-from hopfleet.planner.membership import places
+from hopfleet.planner.paths.membership import places
 from hopfleet.shard.shard import Shard
 from tests.planner.test_path_ends import play
 from tests.support.known import known_issue

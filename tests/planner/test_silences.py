@@ -3,7 +3,7 @@
 import pytest
 
 from hopfleet.planner.model.tree import Evidence
-from hopfleet.planner.tracing.walk import Walk
+from hopfleet.planner.paths.tracing.walk import Walk
 from tests.planner.test_chains import VANTAGES, bench
 from tests.planner.test_checks import links
 

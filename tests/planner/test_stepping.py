@@ -8,8 +8,8 @@ import pytest
 from hopfleet.core.job import Budget, Router
 from hopfleet.core.probes import Outcome
 from hopfleet.planner.model.tree import Destination, Evidence, Tree
-from hopfleet.planner.tracing.stepping import step_from
-from hopfleet.planner.tracing.tracer import Tracer
+from hopfleet.planner.paths.tracing.stepping import step_from
+from hopfleet.planner.paths.tracing.tracer import Tracer
 from tests.support.graphs import address
 from tests.support.instant import InstantProber
 from tests.support.lab import tiny

@@ -6,8 +6,8 @@ import pytest
 from hopfleet.core.addresses import parse
 from hopfleet.core.findings import RECHECK
 from hopfleet.core.probes import Outcome
-from hopfleet.planner.changes.strays import Strays
-from hopfleet.topology.outages import OUTAGE_S, REFUTING
+from hopfleet.evidence.outages import OUTAGE_S, REFUTING
+from hopfleet.planner.checks.strays import Strays
 from tests.planner.test_rare_ways import planted
 from tests.support.maps import Sketch, ip
 

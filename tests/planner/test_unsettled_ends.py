@@ -4,13 +4,13 @@ from itertools import combinations
 
 import pytest
 
+from hopfleet.builder.build import build
 from hopfleet.core.findings import Ending
+from hopfleet.evidence.ends import End
 from hopfleet.lab.audit import audit
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Filter
 from hopfleet.lab.simulator import simulate
-from hopfleet.maps.build import build
-from hopfleet.topology.ends import End
 from tests.planner.test_witnesses import stopped
 from tests.support.census import Count
 

@@ -6,7 +6,7 @@ from hopfleet.core.probes import Outcome
 from hopfleet.lab.emulator import Routers
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Hashed
-from hopfleet.planner.census.closing import Closing
+from hopfleet.planner.last_hops.closing import Closing
 from tests.support.scripted import Round
 
 FATES = [Fate.DARK, Fate.ANSWERS, Fate.LATE_UNREACHABLE, Fate.LOOP]

@@ -3,12 +3,12 @@
 import numpy as np
 import pytest
 
+from hopfleet.core.arrays import NONE
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate
-from hopfleet.maps.arrays import NONE
 from hopfleet.maps.reader import Map
-from hopfleet.planner.census import Census
-from hopfleet.planner.steps.spanning import Spanning
+from hopfleet.planner.last_hops import Census
+from hopfleet.planner.paths.steps.spanning import Spanning
 from tests.planner.test_passing_ends import as_one_origin
 from tests.support.scripted import Round
 

@@ -5,17 +5,17 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from hopfleet.budget.keeper.keeper import Keeper
+from hopfleet.core.arrays import texts
 from hopfleet.core.job import Settings, Targets
 from hopfleet.lab.emulator import evolve
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Source
 from hopfleet.lab.simulator import simulate
-from hopfleet.maps.arrays import texts
 from hopfleet.maps.paths import routes
 from hopfleet.maps.reader import Map
 from hopfleet.planner import constants
-from hopfleet.planner.membership import places
-from hopfleet.shard.keeper import Keeper
+from hopfleet.planner.paths.membership import places
 from hopfleet.shard.shard import SPARE_SHARD_FROM
 from tests.support.lab import tiny
 from tests.support.scripted import Round, Script

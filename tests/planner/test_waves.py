@@ -4,8 +4,8 @@ from random import Random
 
 import numpy as np
 
+from hopfleet.core.arrays import NONE
 from hopfleet.core.probes import Outcome
-from hopfleet.maps.arrays import NONE
 from hopfleet.planner.probing import Flows
 from hopfleet.planner.waves import TARGET, Waves
 from tests.support.instant import InstantProber, address

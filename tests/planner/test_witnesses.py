@@ -12,8 +12,8 @@ from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Filter
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
 from hopfleet.planner import constants
-from hopfleet.planner.census.second_looks import SecondLooks
-from hopfleet.planner.census.stops import Stops
+from hopfleet.planner.last_hops.second_looks import SecondLooks
+from hopfleet.planner.last_hops.stops import Stops
 from tests.planner.test_census import count_right, findings
 from tests.support.census import Count
 from tests.support.known import known_issue

@@ -8,7 +8,7 @@ from hopfleet.lab.emulator import Routers
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Filter
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
-from hopfleet.maps.questions import watched
+from hopfleet.maps.queries.questions import watched
 from hopfleet.maps.reader import Map
 from tests.support.scripted import Round
 

@@ -1,6 +1,6 @@
 from random import Random
 
-from hopfleet.shard.agenda import STEPS_PER_S, Agenda
+from hopfleet.budget.pricing.agenda import STEPS_PER_S, Agenda
 
 
 def test_each_item_comes_due_once_and_never_early():

@@ -7,7 +7,8 @@ from itertools import compress
 import msgspec
 import pytest
 
-from hopfleet.coordinator.loading import revised
+from hopfleet.builder.build import build
+from hopfleet.coordinator.inputs.loading import revised
 from hopfleet.core.errors import HopfleetError
 from hopfleet.core.job import Prefix
 from hopfleet.core.probes import Method
@@ -15,14 +16,13 @@ from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate
 from hopfleet.lab.simulator import Conditions, simulate
 from hopfleet.lab.simulator.faults import Incident, Mishap
-from hopfleet.maps.build import build
 from hopfleet.maps.paths import routes
 from hopfleet.maps.reader import Map
+from hopfleet.planner.notebook import Notebook, gather
 from hopfleet.planner.probing import Flow
 from hopfleet.shard.barring import needs_new_plan, without_barred
 from hopfleet.shard.dispatcher import Dispatcher
 from hopfleet.shard.lessor import Lessor
-from hopfleet.shard.notebook import Notebook, gather
 from hopfleet.shard.shard import Shard
 from tests.support.scripted import Round
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from hopfleet.coordinator.status import flapping
+from hopfleet.coordinator.rounds.status import flapping
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
 from tests.shard.test_lessor import Bench

@@ -4,15 +4,15 @@ from functools import partial
 
 import pytest
 
+from hopfleet.budget.keeper.news import read_rows
+from hopfleet.budget.keeper.reports import Advice
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.simulator import Conditions
 from hopfleet.lab.simulator.faults import Incident, Mishap
+from hopfleet.planner.notebook import to_findings
 from hopfleet.shard import credit
 from hopfleet.shard.crashes import BLOCK_CRASHES, FUTILE_CRASHES, Crashes
 from hopfleet.shard.liaison import REPEATED_ITEMS
-from hopfleet.shard.news import read_rows
-from hopfleet.shard.notebook import to_findings
-from hopfleet.shard.reports import Advice
 from hopfleet.shard.shard import Shard
 from tests.support.scripted import Round
 

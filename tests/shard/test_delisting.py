@@ -4,12 +4,12 @@ from dataclasses import replace
 
 import pytest
 
+from hopfleet.budget.keeper.identifier import needs_new_identifier
+from hopfleet.budget.keeper.keeper import Keeper
 from hopfleet.core.addresses import text
 from hopfleet.core.findings import LimitKind, Signals
 from hopfleet.core.job import Budget, Router
-from hopfleet.shard.identifier import needs_new_identifier
-from hopfleet.shard.keeper import Keeper
-from hopfleet.shard.notebook import to_findings
+from hopfleet.planner.notebook import to_findings
 from tests.shard.test_keeper import EPOCH, JOB, addresses, advice, caught_up, links
 from tests.support.maps import Sketch
 

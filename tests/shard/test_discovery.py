@@ -2,15 +2,15 @@
 
 import pytest
 
+from hopfleet.budget.pricing.discovery import DARK_S, DARK_VANTAGES, Discovery
+from hopfleet.budget.pricing.gauges import Gauges
+from hopfleet.budget.pricing.outlook import Outlook
+from hopfleet.budget.pricing.requests import Request
 from hopfleet.core.bookings import LATE_S
 from hopfleet.core.findings import NO_PREFIX
 from hopfleet.core.probes import Method, Outcome, Result
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.planner.probing import Flow
-from hopfleet.shard.discovery import DARK_S, DARK_VANTAGES, Discovery
-from hopfleet.shard.gauges import Gauges
-from hopfleet.shard.outlook import Outlook
-from hopfleet.shard.requests import Request
 from tests.support.known import known_issue
 
 TARGET = bytes([0x20, 1]) + bytes(14)

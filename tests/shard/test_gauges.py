@@ -2,9 +2,9 @@
 
 import pytest
 
+from hopfleet.budget.pricing.gauges import Gauges
 from hopfleet.core.probes import Method, Outcome, Result
 from hopfleet.planner.probing import Flow
-from hopfleet.shard.gauges import Gauges
 
 TARGET, ROUTER = bytes(range(16)), bytes(range(1, 17))
 

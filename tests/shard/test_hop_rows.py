@@ -2,8 +2,8 @@
 
 from hopfleet.core.findings import NO_PREFIX, Purpose
 from hopfleet.core.probes import Method, Outcome, Result
-from hopfleet.shard.hop_rows import HopRows
-from hopfleet.shard.notebook import to_findings
+from hopfleet.planner.hop_rows import HopRows
+from hopfleet.planner.notebook import to_findings
 
 TARGET, UNSPECIFIED = bytes([0x20]) + bytes(15), bytes(16)
 

@@ -5,11 +5,11 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from hopfleet.builder.build import build
 from hopfleet.core.findings import Ending
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate
-from hopfleet.maps.build import build
-from hopfleet.shard.notebook import gather, to_findings, to_rows
+from hopfleet.planner.notebook import gather, to_findings, to_rows
 from hopfleet.shard.shard import Shard
 from hopfleet.store import batches
 from tests.support.scripted import Round

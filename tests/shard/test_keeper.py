@@ -1,11 +1,11 @@
 """The keeper, and what shards do when one takes over from another."""
 
+from hopfleet.budget.keeper.keeper import Keeper
+from hopfleet.budget.keeper.news import write_news
+from hopfleet.budget.keeper.reports import Cursors, Report
 from hopfleet.core.addresses import parse, text
 from hopfleet.core.job import Settings
-from hopfleet.shard.keeper import Keeper
-from hopfleet.shard.news import write_news
-from hopfleet.shard.notebook import to_findings
-from hopfleet.shard.reports import Cursors, Report
+from hopfleet.planner.notebook import to_findings
 from tests.support.lab import tiny
 from tests.support.maps import Sketch
 

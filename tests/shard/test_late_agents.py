@@ -6,12 +6,12 @@ import math
 import pytest
 
 from hopfleet.agent.prober import Prober
-from hopfleet.coordinator.status import troubles
+from hopfleet.budget.pricing.waits import Waits
+from hopfleet.coordinator.rounds.status import troubles
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
 from hopfleet.lab.simulator.agents import AgentProcess
 from hopfleet.lab.simulator.world import Process
-from hopfleet.planner.changes.departures import Departures
-from hopfleet.shard.waits import Waits
+from hopfleet.planner.checks.departures import Departures
 from tests.shard.test_absences import cut_off
 from tests.support.lab import tiny
 from tests.support.scripted import Round

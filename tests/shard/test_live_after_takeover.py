@@ -1,10 +1,10 @@
 from hopfleet.core.probes import Method
 from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.planner.notebook import Notebook
 from hopfleet.planner.probing import Flow
 from hopfleet.shard.attendance import GRACE_S
 from hopfleet.shard.dispatcher import Dispatcher
 from hopfleet.shard.lessor import Lessor
-from hopfleet.shard.notebook import Notebook
 
 
 def test_a_live_probe_waits_for_agents_that_have_yet_to_find_a_new_shard():

@@ -1,6 +1,6 @@
 """No number of live traces keeps a round from ending."""
 
-from hopfleet.coordinator.roles import MAX_TRACES
+from hopfleet.coordinator.hosting.roles import MAX_TRACES
 from hopfleet.core.tasks import Future
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.simulator import simulate

@@ -5,13 +5,13 @@ from dataclasses import replace
 
 import pytest
 
-from hopfleet.coordinator.status import awaiting
+from hopfleet.budget.keeper.keeper import Keeper
+from hopfleet.coordinator.rounds.status import awaiting
 from hopfleet.core.job import Settings
 from hopfleet.lab.emulator import Routers
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
-from hopfleet.shard.keeper import Keeper
 from hopfleet.shard.shard import Shard
 from tests.support.lab import tiny
 from tests.support.scripted import Round

@@ -6,12 +6,12 @@ import pytest
 
 from hopfleet.core.findings import Ending, Purpose
 from hopfleet.core.probes import Outcome, Result
+from hopfleet.evidence.outages import OUTAGE_S
+from hopfleet.planner.notebook import Notebook, gather
 from hopfleet.planner.probing import Flows
 from hopfleet.shard.dispatcher import Dispatcher
 from hopfleet.shard.lessor import Lessor
-from hopfleet.shard.notebook import Notebook, gather
 from hopfleet.shard.replay import Replay
-from hopfleet.topology.outages import OUTAGE_S
 from tests.support.instant import address
 from tests.support.maps import Sketch
 

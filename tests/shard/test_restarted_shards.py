@@ -1,8 +1,8 @@
 """What the keeper tells shards of each other."""
 
+from hopfleet.budget.keeper.keeper import Keeper
+from hopfleet.budget.keeper.reports import Cursors, Report
 from hopfleet.core.job import Settings
-from hopfleet.shard.keeper import Keeper
-from hopfleet.shard.reports import Cursors, Report
 from tests.support.lab import tiny
 
 EPOCH = 5

@@ -11,7 +11,7 @@ from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Fragments
 from hopfleet.lab.simulator import Conditions, random_conditions
 from hopfleet.lab.simulator.faults import Incident, Mishap
-from hopfleet.maps.limits import read_limits
+from hopfleet.mapfile.limits import read_limits
 from hopfleet.shard.shard import STEPS_AT_ONCE, Shard
 from tests.support import traces
 from tests.support.known import known_issue

@@ -2,13 +2,13 @@
 
 import pytest
 
+from hopfleet.budget.pricing.gauges import Gauges
+from hopfleet.budget.pricing.outlook import Outlook
+from hopfleet.budget.pricing.requests import Request
+from hopfleet.budget.pricing.shadows import LEAST_SHARE, Shadows
 from hopfleet.core.probes import Method, Outcome, Result
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.planner.probing import Flow
-from hopfleet.shard.gauges import Gauges
-from hopfleet.shard.outlook import Outlook
-from hopfleet.shard.requests import Request
-from hopfleet.shard.shadows import LEAST_SHARE, Shadows
 
 TARGET, ROUTER = bytes([0x20, 1]) + bytes(14), bytes([0x20, 2]) + bytes(14)
 

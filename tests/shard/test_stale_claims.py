@@ -4,10 +4,10 @@ import pytest
 
 from hopfleet.core.probes import Method, Outcome, Result
 from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.planner.notebook import Notebook
 from hopfleet.planner.probing import Flow
 from hopfleet.shard.dispatcher import Dispatcher
 from hopfleet.shard.lessor import Lessor
-from hopfleet.shard.notebook import Notebook
 
 OLD, NEW, THIRD = (bytes([0x20, n]) + bytes(14) for n in range(3))
 

@@ -5,7 +5,7 @@ import pytest
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.simulator.faults import Conditions, Incident, Mishap
 from hopfleet.planner.constants import DISCOVERY_S
-from hopfleet.shard.notebook import gather
+from hopfleet.planner.notebook import gather
 from hopfleet.shard.shard import Shard
 from tests.support.scripted import Round
 

@@ -2,16 +2,16 @@
 
 import numpy as np
 
+from hopfleet.budget.pricing.booker import Booker
+from hopfleet.budget.pricing.discovery import Discovery
+from hopfleet.budget.pricing.gauges import Gauges
+from hopfleet.budget.pricing.outlook import Outlook
+from hopfleet.budget.pricing.requests import Request
+from hopfleet.budget.pricing.witness import Witness
 from hopfleet.core.bookings import ANSWER
 from hopfleet.core.probes import Method, Outcome, Result
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.planner.probing import Flow
-from hopfleet.shard.booker import Booker
-from hopfleet.shard.discovery import Discovery
-from hopfleet.shard.gauges import Gauges
-from hopfleet.shard.outlook import Outlook
-from hopfleet.shard.requests import Request
-from hopfleet.shard.witness import Witness
 
 A, B, TARGET = (bytes([0x20, n]) + bytes(14) for n in range(3))
 

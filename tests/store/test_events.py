@@ -9,8 +9,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from hopfleet.coordinator import events
-from hopfleet.coordinator.recovery import heeded
+from hopfleet.coordinator.rounds import events
+from hopfleet.coordinator.rounds.recovery import heeded
 from hopfleet.core.events import Reading
 from hopfleet.core.history import Memory, next_edition
 from hopfleet.events import log

@@ -6,9 +6,9 @@ import pytest
 
 from hopfleet.coordinator.catalogue import Catalogue
 from hopfleet.core.errors import InputError
-from hopfleet.maps.checksums import Damaged
-from hopfleet.maps.contents import check_files, map_files
-from hopfleet.maps.export import export
+from hopfleet.mapfile.checksums import Damaged
+from hopfleet.mapfile.contents import check_files, map_files
+from hopfleet.maps.queries.export import export
 from hopfleet.maps.reader import Map
 from hopfleet.store import files
 from tests.support.maps import Sketch, path_of

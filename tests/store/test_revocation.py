@@ -2,7 +2,7 @@
 
 import asyncio
 
-from hopfleet.coordinator.admission import bar_revoked, change_access
+from hopfleet.coordinator.replicas.admission import bar_revoked, change_access
 from hopfleet.core.access import Entry
 from hopfleet.net import Client, Role, Server, Unavailable
 from hopfleet.relay.calls import HELLO, Hello

@@ -16,7 +16,7 @@ from hopfleet.lab.emulator import Routers
 from hopfleet.lab.emulator.routers import HOST
 from hopfleet.lab.emulator.truth import Flows as TrueFlows
 from hopfleet.lab.emulator.truth import dark_ends
-from hopfleet.planner.census import Census
+from hopfleet.planner.last_hops import Census
 from hopfleet.planner.probing import AddressIds, Flows
 
 WAIT_S = 0.6

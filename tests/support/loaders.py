@@ -7,9 +7,10 @@ import time
 from msgspec.structs import replace
 
 from hopfleet.agent import guard
-from hopfleet.coordinator import calls, copies, loading
-from hopfleet.coordinator.blocklists import read_blocks
+from hopfleet.coordinator import calls
 from hopfleet.coordinator.config import Config, read_config
+from hopfleet.coordinator.inputs import copies, loading
+from hopfleet.coordinator.inputs.blocklists import read_blocks
 from hopfleet.coordinator.state import Phase, State
 from hopfleet.core.blocklist import Blocklist
 from hopfleet.core.errors import InputError

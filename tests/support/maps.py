@@ -7,14 +7,14 @@ from itertools import count, pairwise
 import numpy as np
 import pyarrow as pa
 
+from hopfleet.builder.build import build
 from hopfleet.core import addresses
 from hopfleet.core.findings import ADDRESS, SCHEMAS, Ending, Purpose
 from hopfleet.core.job import Budget, Job, Router, Targets, Vantage
 from hopfleet.core.probes import Method, Outcome
-from hopfleet.maps.build import build
+from hopfleet.evidence.ends import Basis
 from hopfleet.maps.paths import routes
 from hopfleet.maps.reader import Map
-from hopfleet.topology.ends import Basis
 
 
 def ip(short):

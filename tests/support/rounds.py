@@ -3,7 +3,7 @@
 from hopfleet.lab.audit import audit
 from hopfleet.lab.faults import Evidence
 from hopfleet.lab.faults.promises import saved_results_are_published
-from hopfleet.maps.manifest import read_manifest
+from hopfleet.mapfile.manifest import read_manifest
 
 
 def assert_sound(site, version, source="--state=data"):

@@ -6,8 +6,8 @@ import msgspec
 
 from hopfleet.core.findings import Purpose
 from hopfleet.core.probes import LATEST_SEND_S, Method, Outcome, Probe
+from hopfleet.planner.notebook import Notebook
 from hopfleet.shard.lessor import Lessor
-from hopfleet.shard.notebook import Notebook
 
 HOPS = range(1, 11)
 

@@ -7,7 +7,7 @@ import pytest
 
 from hopfleet.core.addresses import parse
 from hopfleet.core.probes import ADDRESS_UNREACHABLE, PORT_UNREACHABLE, Method, Outcome, Result
-from hopfleet.topology import ends
+from hopfleet.evidence import ends
 
 TARGET = parse("3fff:1::1")
 ADDRESSES = {name: parse(f"2001:db8:{n + 1}::1") for n, name in enumerate("abcdefgh")}

@@ -6,7 +6,7 @@ from typing import Protocol
 from hopfleet.aliases.counters import Reading
 from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.probes import MAX_HOP_LIMIT, PORT_UNREACHABLE, Method, Outcome, Result
-from hopfleet.topology.rules import way_back
+from hopfleet.evidence.rules import way_back
 
 MAX_UNSENT = 4  # missed slots or absent agents, before a probe is given up
 

@@ -15,7 +15,7 @@ from hopfleet.core.orders import Obeyed, Order
 from hopfleet.core.probes import Result
 from hopfleet.core.status import FleetStatus
 from hopfleet.events.log import EventLog, Page, Query
-from hopfleet.maps.manifest import Manifest, holds, latest_of, read_manifest
+from hopfleet.mapfile.manifest import Manifest, holds, latest_of, read_manifest
 from hopfleet.store import KeptMaps
 
 

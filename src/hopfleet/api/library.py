@@ -13,9 +13,9 @@ from aiohttp import web
 
 from hopfleet.api.backend import Backend
 from hopfleet.core.errors import HopfleetError, InputError
-from hopfleet.maps.checksums import Damaged
-from hopfleet.maps.contents import check_files
-from hopfleet.maps.manifest import ID_DIGITS, MANIFEST, Manifest, baseline_among, holds
+from hopfleet.mapfile.checksums import Damaged
+from hopfleet.mapfile.contents import check_files
+from hopfleet.mapfile.manifest import ID_DIGITS, MANIFEST, Manifest, baseline_among, holds
 from hopfleet.maps.reader import Map
 from hopfleet.store import NotKept
 

@@ -11,17 +11,17 @@ from msgspec.structs import replace
 from hopfleet.api import answers
 from hopfleet.api.comparison import compare
 from hopfleet.core import addresses
+from hopfleet.core.arrays import NONE, Array, octets
 from hopfleet.core.findings import Ending
 from hopfleet.core.job import Prefix
 from hopfleet.core.prefix_table import keys_of
 from hopfleet.core.probes import PORT_UNREACHABLE, Outcome, Result
+from hopfleet.evidence import ends
 from hopfleet.maps.answers import DetailedHop, DetailedRoute
-from hopfleet.maps.arrays import NONE, Array, octets
 from hopfleet.maps.explain import detailed_route
 from hopfleet.maps.inference.widening import widen
 from hopfleet.maps.reader import Map
 from hopfleet.shard.live import is_assumed
-from hopfleet.topology import ends
 
 LOOK = (
     2  # silent hops that end a trace provisionally, besides as many as its mapped path has in a row

@@ -8,7 +8,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 
 from hopfleet.core.events import Blindness, Kind, Monitoring, Reading
 from hopfleet.core.status import FleetStatus, RoundStatus
-from hopfleet.maps.manifest import Manifest
+from hopfleet.mapfile.manifest import Manifest
 
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 

@@ -25,7 +25,8 @@ from hopfleet.core.status import FleetStatus
 from hopfleet.events.touching import with_events
 from hopfleet.inputs import parse_pairs
 from hopfleet.inputs.fields import MAX_ASN
-from hopfleet.maps import questions, traffic
+from hopfleet.mapfile.contents import map_files
+from hopfleet.mapfile.manifest import Manifest
 from hopfleet.maps.answers import (
     AutonomousSystem,
     DetailedRoute,
@@ -41,18 +42,17 @@ from hopfleet.maps.answers import (
     UnseenRouter,
     Watched,
 )
-from hopfleet.maps.ases import autonomous_system
-from hopfleet.maps.bulk import json_lines, path_table
 from hopfleet.maps.changes.history import path_history
 from hopfleet.maps.changes.scope import Only
-from hopfleet.maps.contents import map_files
 from hopfleet.maps.diff import diff, pair_changes
 from hopfleet.maps.explain import detailed_route
 from hopfleet.maps.inference.engine import Pairs
-from hopfleet.maps.listing import matching_names, matching_prefixes
 from hopfleet.maps.loads import loads as router_loads
-from hopfleet.maps.manifest import Manifest
-from hopfleet.maps.overview import overview
+from hopfleet.maps.queries import questions, traffic
+from hopfleet.maps.queries.ases import autonomous_system
+from hopfleet.maps.queries.bulk import json_lines, path_table
+from hopfleet.maps.queries.listing import matching_names, matching_prefixes
+from hopfleet.maps.queries.overview import overview
 from hopfleet.maps.reader import Map
 
 MAX_DOWNLOAD_S = 3600.0  # or a stalled reader would keep its map from being pruned for good

@@ -22,8 +22,8 @@ from hopfleet.api.history import SAMPLE_S, Recorder
 from hopfleet.api.library import LOOKUP_TIMEOUT_S, Library
 from hopfleet.api.routes import ROUTES
 from hopfleet.core.errors import HopfleetError, InputError
+from hopfleet.mapfile.checksums import Damaged
 from hopfleet.maps import words
-from hopfleet.maps.checksums import Damaged
 from hopfleet.net import join_address, split_address
 from hopfleet.net.network import listen_host
 from hopfleet.net.tokens import Scope

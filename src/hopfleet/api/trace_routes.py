@@ -14,9 +14,9 @@ from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.events.touching import touched_pairs
 from hopfleet.inputs.fields import parse_prefix
 from hopfleet.inputs.targets import UNROUTABLE
+from hopfleet.mapfile.checksums import Damaged
 from hopfleet.maps.answers import Pair
-from hopfleet.maps.checksums import Damaged
-from hopfleet.maps.drains.examples import crossing_pairs
+from hopfleet.maps.queries.drains.examples import crossing_pairs
 
 Wanted: TypeAlias = Annotated[int, Meta(ge=1, le=answers.MAX_TRACED)]
 

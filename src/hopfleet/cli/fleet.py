@@ -101,11 +101,11 @@ def map_(
     import msgspec
 
     from hopfleet.cli.progress import ProgressLine
-    from hopfleet.coordinator import render
     from hopfleet.coordinator.config import JobFiles, checked_url
-    from hopfleet.coordinator.forecast import forecast
+    from hopfleet.coordinator.inputs.forecast import forecast
+    from hopfleet.coordinator.rounds import render
     from hopfleet.fleet.one_round import Order, map_once
-    from hopfleet.maps.manifest import MANIFEST, Manifest
+    from hopfleet.mapfile.manifest import MANIFEST, Manifest
     from hopfleet.maps.reader import Map
 
     if webhook and not stay:

@@ -80,7 +80,7 @@ def path(
 
 def _path_lines(source: Source, pairs: Path) -> Iterator[bytes | memoryview]:
     from hopfleet.inputs import read_pairs
-    from hopfleet.maps.bulk import json_lines
+    from hopfleet.maps.queries.bulk import json_lines
 
     client, wanted = source.client, read_pairs(pairs)
     if client:
@@ -97,7 +97,7 @@ def _path_lines(source: Source, pairs: Path) -> Iterator[bytes | memoryview]:
 
 
 def _spelled(pairs: "PairList") -> Iterator[tuple[str, str]]:
-    from hopfleet.maps.spelling import prefix_column
+    from hopfleet.mapfile.spelling import prefix_column
 
     return zip(pairs.vantages, prefix_column(pairs.keys).to_pylist(), strict=True)
 
@@ -127,7 +127,7 @@ def crossing(
 ) -> None:
     """Show what crosses a router, an AS or a link, and what has no other way."""
     from hopfleet.maps import render
-    from hopfleet.maps.traffic import through_link, through_router
+    from hopfleet.maps.queries.traffic import through_link, through_router
 
     if far is None:
         answer = source.ask(through_router, router, limit, exact=exact)
@@ -154,8 +154,9 @@ def drain(
 ) -> None:
     """Show exactly what draining several routers and links at once would touch, and cut off."""
     from hopfleet.api.answers import MAX_STRANDED
-    from hopfleet.maps import render, traffic
-    from hopfleet.maps.export import refuse_inside, tables, write_files
+    from hopfleet.maps import render
+    from hopfleet.maps.queries import traffic
+    from hopfleet.maps.queries.export import refuse_inside, tables, write_files
 
     if mistakes := [each for each in link or () if each.count(",") != 1]:
         raise InputError(
@@ -190,7 +191,8 @@ def router(
     as_json: AsJson = False,
 ) -> None:
     """Show a router's interfaces and neighbours."""
-    from hopfleet.maps import questions, render
+    from hopfleet.maps import render
+    from hopfleet.maps.queries import questions
 
     show([source.ask(questions.neighbourhood, router, lazy=True)], as_json, render.neighbourhood)
 
@@ -207,7 +209,7 @@ def one_as(
     """Show an AS's neighbours, its exits and entrances, and the paths through each."""
     from hopfleet.inputs.fields import parse_asn
     from hopfleet.maps import render
-    from hopfleet.maps.ases import autonomous_system
+    from hopfleet.maps.queries.ases import autonomous_system
 
     try:
         number = parse_asn(asn)
@@ -294,7 +296,7 @@ def _numbers(source: Source, old: str | None, new: str | None) -> tuple[int, int
 def _two_maps(
     source: Source, numbers: tuple[int, int | None] | None, old: str | None, new: str | None
 ) -> tuple["Map", "Map"]:
-    from hopfleet.maps.manifest import baseline_among, read_manifest
+    from hopfleet.mapfile.manifest import baseline_among, read_manifest
     from hopfleet.maps.reader import Map
 
     if not numbers:
@@ -321,9 +323,9 @@ def history(
     as_json: AsJson = False,
 ) -> None:
     """Show when one path changed, and to what. Repeat --map for each round."""
+    from hopfleet.mapfile.checksums import Damaged
     from hopfleet.maps.changes import render
     from hopfleet.maps.changes.history import path_history
-    from hopfleet.maps.checksums import Damaged
     from hopfleet.maps.reader import Map
 
     name = only_one(vantage, "--vantage") or ""
@@ -353,7 +355,8 @@ def history(
 @with_source
 def watched(source: Source, limit: Limit = 100, as_json: AsJson = False) -> None:
     """List the watch list's paths, and whether each was measured in full."""
-    from hopfleet.maps import questions, render
+    from hopfleet.maps import render
+    from hopfleet.maps.queries import questions
 
     show([source.ask(questions.watched, limit)], as_json, render.watched)
 
@@ -367,7 +370,8 @@ def unfinished(
     as_json: AsJson = False,
 ) -> None:
     """List the targets that were not traced, and why."""
-    from hopfleet.maps import questions, render
+    from hopfleet.maps import render
+    from hopfleet.maps.queries import questions
 
     show([source.ask(questions.unfinished, reason, limit, lazy=True)], as_json, render.unfinished)
 
@@ -390,7 +394,8 @@ def loads(
 @with_source
 def unseen(source: Source, as_json: AsJson = False) -> None:
     """List the inventory's routers that no probe met."""
-    from hopfleet.maps import questions, render
+    from hopfleet.maps import render
+    from hopfleet.maps.queries import questions
 
     if client := source.client:
         manifest = client.manifest(source.number)
@@ -433,7 +438,7 @@ def export(
     """Write a map in another tool's format. A running fleet's is first copied to TMPDIR."""
     from tempfile import TemporaryDirectory
 
-    from hopfleet.maps.export import export
+    from hopfleet.maps.queries.export import export
     from hopfleet.maps.reader import Map
 
     if table and format != "csv":

@@ -58,7 +58,8 @@ def status(
     With --api, or with credentials that are only a reader's, it asks the HTTP API.
     """
     from hopfleet.client import Client
-    from hopfleet.coordinator import calls, render
+    from hopfleet.coordinator import calls
+    from hopfleet.coordinator.rounds import render
     from hopfleet.net import operator_file
 
     if not (api or coordinator or identities):
@@ -109,7 +110,8 @@ def round_(
     and it says so. With --api it needs no certificate, but a HOPFLEET_TOKEN that may operate.
     """
     from hopfleet.control.tenure import TERM_S
-    from hopfleet.coordinator import calls, render
+    from hopfleet.coordinator import calls
+    from hopfleet.coordinator.rounds import render
     from hopfleet.fleet.one_round import has_made
 
     if dry_run and action != "start":
@@ -160,8 +162,8 @@ def fetch(
     import shutil
 
     from hopfleet.core.staging import new_directory
-    from hopfleet.maps.contents import check_files, map_files
-    from hopfleet.maps.manifest import read_manifest
+    from hopfleet.mapfile.contents import check_files, map_files
+    from hopfleet.mapfile.manifest import read_manifest
 
     source = Source(None, None if api else state, config, api, credentials, version)
     if not (state or config or api):

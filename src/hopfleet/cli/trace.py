@@ -75,7 +75,7 @@ def trace(
         wanted = [(name, target) for each in vantage for name in _matching(each, agents)]
     elif pairs:
         from hopfleet.inputs import read_pairs
-        from hopfleet.maps.spelling import prefix_column
+        from hopfleet.mapfile.spelling import prefix_column
 
         listed = read_pairs(pairs)
         wanted = list(zip(listed.vantages, prefix_column(listed.keys).to_pylist(), strict=True))

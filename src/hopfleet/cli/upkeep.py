@@ -24,8 +24,8 @@ def init(config: ConfigFile, name: Name) -> None:
 
     Never use it to replace a replica or a lost disk: those join, or are restored.
     """
-    from hopfleet.coordinator import founding
     from hopfleet.coordinator.config import read_config
+    from hopfleet.coordinator.replicas import founding
 
     assert config
     founding.grant(fleet := read_config(config), name)

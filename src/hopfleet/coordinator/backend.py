@@ -8,13 +8,14 @@ from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
-from hopfleet.coordinator import calls, reporting
+from hopfleet.coordinator import calls
 from hopfleet.coordinator.catalogue import Catalogue
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.detours import Route
 from hopfleet.coordinator.operator import ANSWER_TIMEOUT_S
+from hopfleet.coordinator.rounds import reporting
+from hopfleet.coordinator.rounds.status import gather_status
 from hopfleet.coordinator.state import HELD, LEADER
-from hopfleet.coordinator.status import gather_status
 from hopfleet.coordinator.view import ASK_TIMEOUT_S, View
 from hopfleet.core import addresses
 from hopfleet.core.access import Entry
@@ -25,7 +26,7 @@ from hopfleet.core.orders import Obeyed, Order
 from hopfleet.core.probes import Result
 from hopfleet.core.status import FleetStatus
 from hopfleet.events.log import Page, Query
-from hopfleet.maps.manifest import Manifest
+from hopfleet.mapfile.manifest import Manifest
 from hopfleet.net import Refused, RpcError, Unavailable
 
 START_S = 15.0

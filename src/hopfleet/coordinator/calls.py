@@ -4,6 +4,7 @@ from typing import Annotated, Any, cast
 
 import msgspec
 
+from hopfleet.budget.keeper.reports import Advice, Report
 from hopfleet.control.tenure import Vacancy
 from hopfleet.coordinator.config import Replica
 from hopfleet.coordinator.machines import Machine
@@ -20,7 +21,6 @@ from hopfleet.core.probes import Result
 from hopfleet.core.reports import RouterLoad, ShardStatus
 from hopfleet.core.status import FleetStatus, Forecast
 from hopfleet.net import PLANNERS, Method, Role
-from hopfleet.shard.reports import Advice, Report
 
 MAX_NEWS_BYTES = 256 << 20
 MAX_LISTING_BYTES = 256 << 20

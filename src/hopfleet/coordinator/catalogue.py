@@ -6,7 +6,7 @@ from enum import IntEnum
 
 import msgspec
 
-from hopfleet.maps.manifest import MANIFEST, Manifest
+from hopfleet.mapfile.manifest import MANIFEST, Manifest
 from hopfleet.store import NotKept, Store
 
 

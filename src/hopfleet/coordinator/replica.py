@@ -14,25 +14,27 @@ import msgspec
 
 from hopfleet.control.losses import Losses
 from hopfleet.control.tenure import TERM_S, Tenure, TenureLost, Vacancy, claim, wait_for_vacancy
-from hopfleet.coordinator import calls, founding, loading
-from hopfleet.coordinator.admission import bar_revoked, change_access
-from hopfleet.coordinator.blocklists import Blocklists, read_blocks
+from hopfleet.coordinator import calls
 from hopfleet.coordinator.config import Config
-from hopfleet.coordinator.copies import look
-from hopfleet.coordinator.crew import Crew
 from hopfleet.coordinator.detours import Junction
-from hopfleet.coordinator.events import EventWriter, mount_events
-from hopfleet.coordinator.fitness import ANSWER_S, FAR_S, Fitness
-from hopfleet.coordinator.greetings import Basis
-from hopfleet.coordinator.growth import Growth
-from hopfleet.coordinator.leader import Leader
+from hopfleet.coordinator.hosting.roles import start_role
+from hopfleet.coordinator.inputs import loading
+from hopfleet.coordinator.inputs.blocklists import Blocklists, read_blocks
+from hopfleet.coordinator.inputs.copies import look
 from hopfleet.coordinator.processes import ForkServer, Process
 from hopfleet.coordinator.proxy import mount_proxy
-from hopfleet.coordinator.roles import start_role
-from hopfleet.coordinator.roster import Roster
+from hopfleet.coordinator.replicas import founding
+from hopfleet.coordinator.replicas.admission import bar_revoked, change_access
+from hopfleet.coordinator.replicas.crew import Crew
+from hopfleet.coordinator.replicas.fitness import ANSWER_S, FAR_S, Fitness
+from hopfleet.coordinator.replicas.greetings import Basis
+from hopfleet.coordinator.replicas.growth import Growth
+from hopfleet.coordinator.replicas.roster import Roster
+from hopfleet.coordinator.replicas.stored_set import store_list
+from hopfleet.coordinator.rounds.events import EventWriter, mount_events
+from hopfleet.coordinator.rounds.leader import Leader
+from hopfleet.coordinator.rounds.status import gather_identities, gather_status
 from hopfleet.coordinator.state import LEADER, STATE_KEY, Duty, Seat, decode_state, succession
-from hopfleet.coordinator.status import gather_identities, gather_status
-from hopfleet.coordinator.stored_set import store_list
 from hopfleet.coordinator.view import View
 from hopfleet.core.access import Entry
 from hopfleet.core.directory import Directory

@@ -21,7 +21,7 @@ from hopfleet.control.store import ControlStore
 from hopfleet.control.tenure import ERA_KEY, holders
 from hopfleet.core.history import History, Kept
 from hopfleet.core.job import Schedule
-from hopfleet.maps.manifest import Manifest, latest_of
+from hopfleet.mapfile.manifest import Manifest, latest_of
 from hopfleet.net import Unavailable
 from hopfleet.store import Descent, Pause
 

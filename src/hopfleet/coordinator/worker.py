@@ -12,15 +12,15 @@ from msgspec.structs import replace
 
 from hopfleet.control.tenure import TERM_S, Vacancy
 from hopfleet.coordinator import calls
-from hopfleet.coordinator.admission import bar_revoked
 from hopfleet.coordinator.config import Config, Replica, Worker
-from hopfleet.coordinator.crew import ANSWER_S, CALL_S, SILENT_S
-from hopfleet.coordinator.fitness import CHECK_S, FAR_S, DiskCheck
+from hopfleet.coordinator.hosting.roles import start_role
 from hopfleet.coordinator.machines import Speedometer, this_machine
 from hopfleet.coordinator.processes import ForkServer
 from hopfleet.coordinator.proxy import ProxiedStore
 from hopfleet.coordinator.replica import Note
-from hopfleet.coordinator.roles import start_role
+from hopfleet.coordinator.replicas.admission import bar_revoked
+from hopfleet.coordinator.replicas.crew import ANSWER_S, CALL_S, SILENT_S
+from hopfleet.coordinator.replicas.fitness import CHECK_S, FAR_S, DiskCheck
 from hopfleet.coordinator.state import Duty
 from hopfleet.core.directory import Directory
 from hopfleet.core.release import RELEASE

@@ -8,14 +8,14 @@ import numpy as np
 from msgspec.structs import replace
 
 from hopfleet.core import addresses
+from hopfleet.core.arrays import NONE, Array
 from hopfleet.core.errors import InputError
 from hopfleet.core.events import OF_LINKS, RETURNS, Event, Kind
 from hopfleet.core.prefix_table import keys_of
 from hopfleet.inputs.fields import parse_prefix
 from hopfleet.maps.answers import DetailedRoute, Pair
-from hopfleet.maps.arrays import NONE, Array
-from hopfleet.maps.drains.examples import crossing_pairs, pairs_among
 from hopfleet.maps.explain import detailed_route
+from hopfleet.maps.queries.drains.examples import crossing_pairs, pairs_among
 from hopfleet.maps.reader import Map
 
 MAX_TOUCHING = 20  # the latest

@@ -11,9 +11,9 @@ import msgspec
 from hopfleet.core import durable
 from hopfleet.core.errors import InputError
 from hopfleet.core.pruning import PRUNED
-from hopfleet.maps.checksums import CHECKSUMS, MapFiles
-from hopfleet.maps.contents import PATTERNS, matching
-from hopfleet.maps.manifest import MANIFEST, Manifest, read_manifest
+from hopfleet.mapfile.checksums import CHECKSUMS, MapFiles
+from hopfleet.mapfile.contents import PATTERNS, matching
+from hopfleet.mapfile.manifest import MANIFEST, Manifest, read_manifest
 from hopfleet.store.shelf import FILES_AT_ONCE
 
 _STAGING = ".hopfleet-staging"

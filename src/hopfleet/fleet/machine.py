@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from hopfleet.control.daemon import check_etcd
 from hopfleet.coordinator.config import NAME_PATTERN, Config, Worker
 from hopfleet.coordinator.logs import log_to_stderr
-from hopfleet.coordinator.roster import admit
+from hopfleet.coordinator.replicas.roster import admit
 from hopfleet.core.errors import InputError
 from hopfleet.fleet.services import replica_services, worker_service
 from hopfleet.fleet.supervisor import Supervisor, exclusive

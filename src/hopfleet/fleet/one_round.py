@@ -24,7 +24,7 @@ from hopfleet.fleet.delivery import deliver, held_map
 from hopfleet.fleet.services import agent_service, control_dir, replica_services
 from hopfleet.fleet.supervisor import Service, Supervisor, exclusive
 from hopfleet.inputs import read_vantages
-from hopfleet.maps.manifest import Manifest, read_manifest
+from hopfleet.mapfile.manifest import Manifest, read_manifest
 from hopfleet.net.authority import make_credentials
 from hopfleet.net.ports import check_free, free_addresses
 

@@ -9,9 +9,9 @@ from hopfleet.agent.process import run_agent
 from hopfleet.control import embedded
 from hopfleet.coordinator.backend import FleetBackend
 from hopfleet.coordinator.config import API_SUFFIX, Config, Replica
-from hopfleet.coordinator.greetings import is_of_the_set
 from hopfleet.coordinator.processes import ForkServer, until_terminated
 from hopfleet.coordinator.replica import STOP_S, Note, run_replica
+from hopfleet.coordinator.replicas.greetings import is_of_the_set
 from hopfleet.coordinator.worker import serve_as_worker
 from hopfleet.core.access import FOLLOW_S
 from hopfleet.core.job import Vantage

@@ -12,13 +12,14 @@ from operator import or_
 from pathlib import Path
 
 from hopfleet.control.losses import LOST
-from hopfleet.coordinator import calls, stored_set
+from hopfleet.coordinator import calls
 from hopfleet.coordinator.config import API_SUFFIX, STORE, Config
-from hopfleet.coordinator.greetings import ANSWER_S, INTRODUCE
-from hopfleet.coordinator.growth import INVITE
 from hopfleet.coordinator.operator import Operator
-from hopfleet.coordinator.roster import GREET_S
-from hopfleet.coordinator.stored_set import left_out, owners, read_list
+from hopfleet.coordinator.replicas import stored_set
+from hopfleet.coordinator.replicas.greetings import ANSWER_S, INTRODUCE
+from hopfleet.coordinator.replicas.growth import INVITE
+from hopfleet.coordinator.replicas.roster import GREET_S
+from hopfleet.coordinator.replicas.stored_set import left_out, owners, read_list
 from hopfleet.core import durable
 from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.staging import new_directory

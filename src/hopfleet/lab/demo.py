@@ -27,9 +27,9 @@ from hopfleet.lab.emulator.cluster import Emulator
 from hopfleet.lab.faults import Evidence, Fault, Injector, Readers, Verdict, check
 from hopfleet.lab.serving import serving
 from hopfleet.lab.usage import Meter, Usage
+from hopfleet.mapfile.manifest import MANIFEST
 from hopfleet.maps.answers import DetailedRoute
 from hopfleet.maps.explain import detailed_route
-from hopfleet.maps.manifest import MANIFEST
 from hopfleet.maps.reader import Map
 from hopfleet.net import free_addresses
 

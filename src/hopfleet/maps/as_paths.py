@@ -3,8 +3,8 @@
 import numpy as np
 import pyarrow as pa
 
-from hopfleet.maps.arrays import NONE, Array, find, first_rows, run_starts
-from hopfleet.maps.index import high, low, pair_key
+from hopfleet.core.arrays import NONE, Array, find, first_rows, run_starts
+from hopfleet.mapfile.index import high, low, pair_key
 from hopfleet.maps.reader import Map
 
 

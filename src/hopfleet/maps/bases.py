@@ -2,12 +2,12 @@
 
 import numpy as np
 
+from hopfleet.core.arrays import NONE, Array, find, octets
 from hopfleet.core.findings import Ending
-from hopfleet.maps import index as ix
-from hopfleet.maps.arcs import rows_under
-from hopfleet.maps.arrays import NONE, Array, find, octets
-from hopfleet.maps.labels import is_traced
-from hopfleet.topology.ends import Basis
+from hopfleet.evidence.ends import Basis
+from hopfleet.mapfile import index as ix
+from hopfleet.mapfile.arcs import rows_under
+from hopfleet.mapfile.labels import is_traced
 
 NETWORK_BYTES = 6  # an operator numbers its routers from a /48
 

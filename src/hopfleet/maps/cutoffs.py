@@ -2,9 +2,9 @@
 
 import numpy as np
 
-from hopfleet.maps import index as ix
-from hopfleet.maps.arcs import rows_under
-from hopfleet.maps.arrays import NONE, Array, distinct, find
+from hopfleet.core.arrays import NONE, Array, distinct, find
+from hopfleet.mapfile import index as ix
+from hopfleet.mapfile.arcs import rows_under
 from hopfleet.maps.bases import basis_words
 from hopfleet.maps.inference.walk import lengths, walk
 

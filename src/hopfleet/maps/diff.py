@@ -9,10 +9,11 @@ from itertools import chain
 
 import numpy as np
 
+from hopfleet.core.arrays import NONE, Array
 from hopfleet.core.findings import Ending
 from hopfleet.inputs import PairList
+from hopfleet.mapfile.labels import ending_word, is_traced, prefix_texts
 from hopfleet.maps import answers
-from hopfleet.maps.arrays import NONE, Array
 from hopfleet.maps.changes.alignment import Side
 from hopfleet.maps.changes.causes import BRANCHES_KNOWN, find_causes
 from hopfleet.maps.changes.endings import end_otherwise
@@ -20,7 +21,6 @@ from hopfleet.maps.changes.moves import have_moved
 from hopfleet.maps.changes.pairs import KINDS, Comparison
 from hopfleet.maps.changes.scope import Only, Scope
 from hopfleet.maps.changes.tally import Tally
-from hopfleet.maps.labels import ending_word, is_traced, prefix_texts
 from hopfleet.maps.reader import Map
 
 EVERYTHING = Only()

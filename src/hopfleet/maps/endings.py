@@ -6,17 +6,17 @@ from typing import NamedTuple
 import numpy as np
 
 from hopfleet.core import addresses
+from hopfleet.core.arrays import NONE, distinct, find
 from hopfleet.core.findings import Ending
 from hopfleet.core.probes import ADDRESS_UNREACHABLE, LONG_LOOK, PORT_UNREACHABLE, Outcome
-from hopfleet.maps import index as ix
+from hopfleet.evidence.trace import ending_by
+from hopfleet.mapfile import index as ix
+from hopfleet.mapfile.arcs import rows_at
+from hopfleet.mapfile.labels import is_traced
 from hopfleet.maps.answers import Hop
-from hopfleet.maps.arcs import rows_at
-from hopfleet.maps.arrays import NONE, distinct, find
 from hopfleet.maps.cutoffs import cutoff_rows
-from hopfleet.maps.labels import is_traced
 from hopfleet.maps.paths import replies_of
 from hopfleet.maps.reader import Map
-from hopfleet.topology.trace import ending_by
 
 LATE_MS = 1000  # a refusal after a failed search for the host, for which few probes wait
 

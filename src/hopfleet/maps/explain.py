@@ -4,19 +4,19 @@ from itertools import pairwise
 
 import numpy as np
 
+from hopfleet.core.arrays import NONE, Array, distinct, find, first_rows, spans
 from hopfleet.core.probes import Outcome
-from hopfleet.maps import index as ix
+from hopfleet.evidence.sightings import link_key
+from hopfleet.mapfile import index as ix
+from hopfleet.mapfile.labels import ending_word, is_traced
 from hopfleet.maps.answers import DetailedHop, DetailedRoute, Measurement, Miss
-from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, spans
 from hopfleet.maps.as_paths import as_paths
 from hopfleet.maps.bases import candidates_of
 from hopfleet.maps.cutoffs import pair_bases
 from hopfleet.maps.endings import ending_of, is_own_unkept
 from hopfleet.maps.inference.walk import SILENT, UNKNOWN, answering
-from hopfleet.maps.labels import ending_word, is_traced
 from hopfleet.maps.paths import Paths, hop_lists, infer, replies_of
 from hopfleet.maps.reader import Map
-from hopfleet.maps.sightings import link_key
 from hopfleet.maps.times import quickest
 
 MAX_LIKELY = 16  # the widest common balancers

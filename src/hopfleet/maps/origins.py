@@ -4,10 +4,10 @@ from functools import cached_property
 
 import numpy as np
 
+from hopfleet.core.arrays import NONE, Array, in_threads, octets
 from hopfleet.core.job import Origins
 from hopfleet.core.prefix_table import KEY, PrefixTable, prefix_keys
-from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, in_threads, octets
+from hopfleet.mapfile import index as ix
 from hopfleet.maps.inference.walk import chunks
 
 SHORTEST_ROUTE = 16  # no network holds more, so a shorter one is a default route by another name

@@ -7,10 +7,10 @@ from typing import get_args
 
 import numpy as np
 
+from hopfleet.core.arrays import NONE, Array, run_starts, search, spans
 from hopfleet.core.probes import MAX_HOP_LIMIT
-from hopfleet.maps import index as ix
+from hopfleet.mapfile import index as ix
 from hopfleet.maps.answers import Hop, Route, Scope, Support
-from hopfleet.maps.arrays import NONE, Array, run_starts, search, spans
 from hopfleet.maps.cutoffs import pair_bases
 from hopfleet.maps.inference.engine import Pairs, engine_of, numbers
 from hopfleet.maps.inference.walk import (

@@ -11,13 +11,7 @@ import numpy as np
 import pyarrow as pa
 
 from hopfleet.core import addresses
-from hopfleet.core.errors import InputError
-from hopfleet.core.job import Job, Prefix
-from hopfleet.core.prefix_table import MASKS, PrefixTable, keys_of
-from hopfleet.core.pruning import HOPS, PRUNED
-from hopfleet.inputs import PairList, parse_prefix
-from hopfleet.maps.answers import Interface, Link, Source
-from hopfleet.maps.arrays import (
+from hopfleet.core.arrays import (
     NONE,
     Array,
     distinct,
@@ -27,15 +21,21 @@ from hopfleet.maps.arrays import (
     strings,
     texts,
 )
-from hopfleet.maps.checksums import Damaged, MapFiles
-from hopfleet.maps.index import DOUBTS, pair_key, read_index
-from hopfleet.maps.inventory import with_listed_locals
-from hopfleet.maps.labels import prefix_texts
-from hopfleet.maps.manifest import holds, read_manifest
+from hopfleet.core.errors import InputError
+from hopfleet.core.job import Job, Prefix
+from hopfleet.core.prefix_table import MASKS, PrefixTable, keys_of
+from hopfleet.core.pruning import HOPS, PRUNED
+from hopfleet.evidence.sightings import link_key
+from hopfleet.inputs import PairList, parse_prefix
+from hopfleet.mapfile.checksums import Damaged, MapFiles
+from hopfleet.mapfile.index import DOUBTS, pair_key, read_index
+from hopfleet.mapfile.inventory import with_listed_locals
+from hopfleet.mapfile.labels import prefix_texts
+from hopfleet.mapfile.manifest import holds, read_manifest
+from hopfleet.mapfile.restore import restore
+from hopfleet.mapfile.spelling import address_column
+from hopfleet.maps.answers import Interface, Link, Source
 from hopfleet.maps.origins import Announcements
-from hopfleet.maps.restore import restore
-from hopfleet.maps.sightings import link_key
-from hopfleet.maps.spelling import address_column
 from hopfleet.maps.wires import possible_routers
 
 FEW_ADDRESSES = 1000

@@ -1,7 +1,7 @@
 """What a round must have of the last map, to take its place."""
 
 from hopfleet.core.job import Job
-from hopfleet.maps.manifest import Manifest
+from hopfleet.mapfile.manifest import Manifest
 from hopfleet.maps.reader import Map
 
 _UNTRIED = "no_reply", "no_vantage", "no_result", "inconclusive", "abandoned"  # targets' reasons

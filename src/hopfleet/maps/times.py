@@ -2,9 +2,9 @@
 
 import numpy as np
 
+from hopfleet.core.arrays import NONE, Array, find, in_threads, run_starts
 from hopfleet.core.probes import ADDRESS_UNREACHABLE, Outcome
-from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, find, in_threads, run_starts
+from hopfleet.mapfile import index as ix
 from hopfleet.maps.endings import LATE_MS
 
 

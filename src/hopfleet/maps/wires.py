@@ -3,8 +3,7 @@
 import numpy as np
 
 from hopfleet.core.addresses import share_a_link
-from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import (
+from hopfleet.core.arrays import (
     NONE,
     Array,
     components,
@@ -15,7 +14,8 @@ from hopfleet.maps.arrays import (
     neighbours,
     packed,
 )
-from hopfleet.maps.building.branching.nodes import egresses
+from hopfleet.evidence.nodes import egresses
+from hopfleet.mapfile import index as ix
 
 
 def possible_routers(index: ix.Index) -> Array:

@@ -8,16 +8,16 @@ from itertools import chain, cycle, islice
 import numpy as np
 
 from hopfleet.core.addresses import Address
+from hopfleet.core.arrays import NONE
 from hopfleet.core.findings import Ending
 from hopfleet.core.probes import Method, Outcome, Result
-from hopfleet.maps.arrays import NONE
+from hopfleet.evidence import ends
+from hopfleet.evidence.trace import LONGEST_PATH, Trace, distance
 from hopfleet.monitor.baseline import NO_ROUTE_CODES, End, FlowHop, Hops, flow_hops_in
 from hopfleet.monitor.courses import Approach, Course
 from hopfleet.monitor.sentinels import Gate
 from hopfleet.monitor.wires import Wires
 from hopfleet.planner.probing import Flow, Unsent
-from hopfleet.topology import ends
-from hopfleet.topology.trace import LONGEST_PATH, Trace, distance
 
 PATIENT_S = 2.0  # that a repeated silence waits, for a slow router and for its bucket to refill
 REPEAT_S = 0.25

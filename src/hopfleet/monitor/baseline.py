@@ -9,15 +9,15 @@ from typing import NamedTuple, TypeAlias
 import numpy as np
 
 from hopfleet.core.addresses import BLOCK_BYTES, Address, parse, text
+from hopfleet.core.arrays import NONE, Array, components, find, inverse, octets, packed, strings
 from hopfleet.core.events import Witness
 from hopfleet.core.findings import NO_PREFIX, Ending, LimitKind
 from hopfleet.core.job import Job, Prefix
 from hopfleet.core.prefix_table import keys_of
 from hopfleet.core.probes import Outcome, steady_flow
-from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, components, find, inverse, octets, packed, strings
-from hopfleet.maps.inference.listed import listed
-from hopfleet.maps.limits import read_limits
+from hopfleet.mapfile import index as ix
+from hopfleet.mapfile.limits import read_limits
+from hopfleet.maps.listed import listed
 from hopfleet.maps.paths import infer, replies_of
 from hopfleet.maps.reader import Map
 from hopfleet.planner.probing import Flow, Flows

@@ -2,8 +2,8 @@
 
 from collections.abc import Awaitable, Callable, Iterable
 
+from hopfleet.core.arrays import NONE
 from hopfleet.core.tasks import Task
-from hopfleet.maps.arrays import NONE
 from hopfleet.monitor import locating
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import FlowHop

@@ -3,10 +3,10 @@
 from pathlib import Path
 
 from hopfleet.core.addresses import parse
+from hopfleet.core.arrays import NONE
 from hopfleet.core.events import OF_LINKS, Blindness, Event
 from hopfleet.core.job import Job
-from hopfleet.maps.arrays import NONE
-from hopfleet.maps.manifest import Manifest
+from hopfleet.mapfile.manifest import Manifest
 from hopfleet.maps.reader import Map
 from hopfleet.monitor.baseline import Baseline
 from hopfleet.monitor.failures import FLAP_S

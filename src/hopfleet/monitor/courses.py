@@ -8,13 +8,13 @@ from msgspec.structs import replace
 
 from hopfleet.core import events
 from hopfleet.core.addresses import Address, is_identity, text
+from hopfleet.core.arrays import NONE
 from hopfleet.core.events import Event, Kind
 from hopfleet.core.findings import Ending
-from hopfleet.maps.arrays import NONE
+from hopfleet.evidence.trace import LONGEST_PATH
 from hopfleet.monitor.baseline import End, FlowHop, Hops
 from hopfleet.monitor.impact import Touched
 from hopfleet.monitor.wires import Wires
-from hopfleet.topology.trace import LONGEST_PATH
 
 FAR_SHORT = 4  # hops, by which no whole path is taken to be shorter than the map's
 

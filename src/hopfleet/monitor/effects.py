@@ -7,8 +7,8 @@ import networkx as nx
 import numpy as np
 
 from hopfleet.core.addresses import Address, parse, text
+from hopfleet.core.arrays import NONE
 from hopfleet.core.events import Event
-from hopfleet.maps.arrays import NONE
 from hopfleet.monitor.baseline import FlowHop
 from hopfleet.monitor.courses import Course
 from hopfleet.monitor.inspections import Site

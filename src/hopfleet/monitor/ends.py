@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 import numpy as np
 
-from hopfleet.maps.arrays import Array
+from hopfleet.core.arrays import Array
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import LOOP_HOPS, End, FlowHop, flow_hop_array
 from hopfleet.monitor.samples import LEAST_PERIOD_S, MOST_PER_S, Samples

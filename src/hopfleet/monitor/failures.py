@@ -9,8 +9,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from hopfleet.core.addresses import parse, text
+from hopfleet.core.arrays import NONE
 from hopfleet.core.events import Event, Kind, Link, Witness
-from hopfleet.maps.arrays import NONE
 from hopfleet.monitor import stand_ins
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import FlowHop

@@ -5,11 +5,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hopfleet.maps import index as ix
-from hopfleet.maps.arcs import rows_under
-from hopfleet.maps.arrays import NONE, Array, distinct
-from hopfleet.maps.inference.listed import listed
+from hopfleet.core.arrays import NONE, Array, distinct
+from hopfleet.mapfile import index as ix
+from hopfleet.mapfile.arcs import rows_under
 from hopfleet.maps.inference.walk import WIDTH, chunks
+from hopfleet.maps.listed import listed
 from hopfleet.maps.paths import infer
 from hopfleet.monitor.baseline import Baseline, FlowHop
 

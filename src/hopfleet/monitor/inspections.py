@@ -13,8 +13,8 @@ from typing import NamedTuple
 import numpy as np
 
 from hopfleet.core.addresses import BLOCK_BYTES, POOL_HOSTS, Address, is_identity, share_a_link
+from hopfleet.core.arrays import NONE
 from hopfleet.core.probes import Method
-from hopfleet.maps.arrays import NONE
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import FlowHop
 from hopfleet.monitor.courses import Course

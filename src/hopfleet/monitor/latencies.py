@@ -9,13 +9,13 @@ from msgspec.structs import replace
 from hopfleet.core.addresses import parse, text
 from hopfleet.core.events import Event, Kind
 from hopfleet.core.probes import TIMINGS, Outcome, spread_ms
+from hopfleet.evidence.trace import is_from_host
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import LOOP_HOPS, FlowHop, Hops
 from hopfleet.monitor.courses import Course, Times
 from hopfleet.monitor.impact import Touched
 from hopfleet.monitor.locating import CONVERGENCE_S
 from hopfleet.planner.probing import Prober
-from hopfleet.topology.trace import is_from_host
 
 # A round trip has changed if the least of some repeats is off by both of these, and by so many
 # times their spread on top, twice.

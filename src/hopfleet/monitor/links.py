@@ -7,9 +7,9 @@ from itertools import cycle, filterfalse
 import numpy as np
 
 from hopfleet.core.addresses import Address
+from hopfleet.core.arrays import NONE, Array, first_rows
 from hopfleet.core.events import Event
 from hopfleet.core.tasks import Task, Turnstile
-from hopfleet.maps.arrays import NONE, Array, first_rows
 from hopfleet.monitor import locating, stand_ins
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import FlowHop

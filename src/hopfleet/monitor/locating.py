@@ -10,9 +10,9 @@ from itertools import chain
 
 import networkx as nx
 
+from hopfleet.core.arrays import NONE
 from hopfleet.core.events import Link
 from hopfleet.core.tasks import Task
-from hopfleet.maps.arrays import NONE
 from hopfleet.monitor.baseline import FlowHop
 from hopfleet.monitor.courses import Course
 from hopfleet.monitor.inspections import Finding, Health, Site

@@ -8,10 +8,10 @@ from itertools import compress
 import numpy as np
 
 from hopfleet.core.addresses import Address
+from hopfleet.core.arrays import NONE, Array, find
 from hopfleet.core.events import Event, Reading
 from hopfleet.core.tasks import Turnstile
-from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, find
+from hopfleet.mapfile import index as ix
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import FLOW_HOP, LOOP_HOPS, End, FlowHop
 from hopfleet.monitor.courses import Course, written

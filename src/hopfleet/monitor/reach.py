@@ -7,8 +7,8 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from hopfleet.core.addresses import Address, parse
+from hopfleet.core.arrays import NONE
 from hopfleet.core.events import Witness
-from hopfleet.maps.arrays import NONE
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import Baseline, End, FlowHop
 from hopfleet.monitor.courses import Approach, Course

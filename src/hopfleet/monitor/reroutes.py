@@ -8,8 +8,8 @@ from itertools import compress, cycle
 from msgspec.structs import replace
 
 from hopfleet.core.addresses import Address, text
+from hopfleet.core.arrays import NONE
 from hopfleet.core.events import Event, Kind
-from hopfleet.maps.arrays import NONE
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import FlowHop
 from hopfleet.monitor.courses import Course, Times

@@ -6,9 +6,9 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from hopfleet.core.addresses import parse
+from hopfleet.core.arrays import NONE
 from hopfleet.core.events import Event, Kind
 from hopfleet.core.tasks import Turnstile
-from hopfleet.maps.arrays import NONE
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.courses import Course, Times
 from hopfleet.monitor.effects import Failure

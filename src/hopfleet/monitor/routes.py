@@ -5,8 +5,8 @@ from contextlib import suppress
 import numpy as np
 
 from hopfleet.core.addresses import Address
+from hopfleet.core.arrays import NONE, Array
 from hopfleet.core.tasks import Turnstile
-from hopfleet.maps.arrays import NONE, Array
 from hopfleet.monitor.asking import PATIENT_S, Asker
 from hopfleet.monitor.baseline import FlowHop
 from hopfleet.monitor.courses import Course, Times

@@ -5,9 +5,9 @@ from collections.abc import Sequence
 import numpy as np
 
 from hopfleet.core.addresses import Address
+from hopfleet.core.arrays import NONE, Array, hashed, octets, search
 from hopfleet.core.probes import Outcome
-from hopfleet.maps.arrays import NONE, Array, hashed, octets, search
-from hopfleet.maps.labels import is_traced
+from hopfleet.mapfile.labels import is_traced
 from hopfleet.monitor.baseline import FLOW_HOP, Baseline, FlowHop, flow_hop_array, flow_hops_in
 
 LEAST_PERIOD_S, MOST_PER_S = 15.0, 600  # between those of one class, and for all classes

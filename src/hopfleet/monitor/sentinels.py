@@ -5,8 +5,8 @@ from collections.abc import Callable
 
 import numpy as np
 
+from hopfleet.core.arrays import NONE, Array, first_rows, packed
 from hopfleet.core.probes import PORT_UNREACHABLE, Outcome
-from hopfleet.maps.arrays import NONE, Array, first_rows, packed
 from hopfleet.monitor.baseline import FLOW_HOP, NO_ROUTE_CODES, Baseline, End, FlowHop
 from hopfleet.planner.probing import Prober
 from hopfleet.planner.waves import Replies, Waves

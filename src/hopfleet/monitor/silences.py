@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterable
 from contextlib import nullcontext, suppress
 from itertools import cycle
 
-from hopfleet.maps.arrays import NONE
+from hopfleet.core.arrays import NONE
 from hopfleet.monitor.asking import PATIENT_S, Asker
 from hopfleet.monitor.baseline import FlowHop
 from hopfleet.monitor.courses import Course

@@ -10,8 +10,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from hopfleet.core.addresses import parse
+from hopfleet.core.arrays import NONE
 from hopfleet.core.events import OF_LINKS, Event, Witness
-from hopfleet.maps.arrays import NONE
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import Baseline, End, FlowHop
 from hopfleet.monitor.wires import Wires

@@ -6,11 +6,11 @@ from itertools import count
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.probes import MAX_HOP_LIMIT, PORT_UNREACHABLE, Method, Outcome, Result
+from hopfleet.evidence.trace import LONGEST_PATH
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import Baseline, FlowHop, Hops
 from hopfleet.monitor.sentinels import TICK_S
 from hopfleet.planner.probing import Flow, Prober, Unsent
-from hopfleet.topology.trace import LONGEST_PATH
 
 BEYOND = 8  # hops past a router's usual place, that a greeting may go
 MOST_WAIT_S = 10.0  # for those that a tight router holds up

@@ -10,12 +10,12 @@ from itertools import pairwise
 import numpy as np
 
 from hopfleet.core.addresses import Address, share_a_link, text
+from hopfleet.core.arrays import NONE, Array, distinct, find, hashed, inverse, run_starts
 from hopfleet.core.events import Link
 from hopfleet.core.probes import Outcome
-from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, distinct, find, hashed, inverse, run_starts
-from hopfleet.maps.hops import flow_steps
-from hopfleet.maps.sightings import link_key, link_of
+from hopfleet.evidence.hops import flow_steps
+from hopfleet.evidence.sightings import link_key, link_of
+from hopfleet.mapfile import index as ix
 from hopfleet.monitor.baseline import FLOW_HOP, Baseline, FlowHop, flow_hop_array, flow_hops_in
 
 PLACES = 4  # for witnesses that differ in their vantages, and as many for origins

@@ -1,7 +1,7 @@
 """Every tuned number of the planner, each with its reason."""
 
 from hopfleet.core import probes
-from hopfleet.topology import loops, trace
+from hopfleet.evidence import loops, trace
 
 # Trying again
 

@@ -7,14 +7,14 @@ from pathlib import Path
 import numpy as np
 
 from hopfleet.core.addresses import Address
+from hopfleet.core.arrays import NONE, inverse, packed
 from hopfleet.core.findings import Ending
 from hopfleet.core.job import Job
-from hopfleet.maps.arrays import NONE, inverse, packed
-from hopfleet.maps.index import NO_ENDING
+from hopfleet.evidence.ends import End
+from hopfleet.evidence.trace import LONGEST_PATH
+from hopfleet.mapfile.index import NO_ENDING
 from hopfleet.maps.inference import walk
 from hopfleet.maps.reader import Map
-from hopfleet.topology.ends import End
-from hopfleet.topology.trace import LONGEST_PATH
 
 
 class LastMap:

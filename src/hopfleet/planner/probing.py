@@ -9,12 +9,12 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from hopfleet.core.addresses import Address
+from hopfleet.core.arrays import NONE, Array
 from hopfleet.core.blocklist import Blocklist
 from hopfleet.core.findings import ADDRESS, NO_PREFIX, SCHEMAS, Findings, LimitKind, Purpose
 from hopfleet.core.job import Job
 from hopfleet.core.probes import Method, Result, steady_flow
 from hopfleet.core.tasks import Future, Tasks
-from hopfleet.maps.arrays import NONE, Array
 
 Row: TypeAlias = tuple[Any, ...]
 

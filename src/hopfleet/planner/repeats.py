@@ -9,8 +9,8 @@ import pyarrow.compute as pc
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import NO_PREFIX, RECHECK, Purpose
 from hopfleet.core.probes import Method, Outcome, Result
+from hopfleet.evidence import outages
 from hopfleet.planner.probing import Flow, Footprint, Prober
-from hopfleet.topology import outages
 
 WAVE = 4
 RARE_WAY_TURNS = 224  # in which a way that one packet in 32 takes shows, but for once in 1,000

@@ -12,23 +12,23 @@ import pyarrow.compute as pc
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import SCHEMAS, Findings
 from hopfleet.core.job import Job
-from hopfleet.maps.hops import Outdated
+from hopfleet.evidence.hops import Outdated
 from hopfleet.planner import constants
 from hopfleet.planner.blocks import blocks_of
-from hopfleet.planner.census import Census
-from hopfleet.planner.changes.gaps import Gaps
-from hopfleet.planner.changes.ledger import Ledger, rows_of
-from hopfleet.planner.changes.rechecks import Rechecks
-from hopfleet.planner.changes.strays import Strays
+from hopfleet.planner.checks.gaps import Gaps
+from hopfleet.planner.checks.ledger import Ledger, rows_of
+from hopfleet.planner.checks.rechecks import Rechecks
+from hopfleet.planner.checks.strays import Strays
+from hopfleet.planner.last_hops import Census
 from hopfleet.planner.mapping.backlog import Backlog
 from hopfleet.planner.mapping.mapper import Mapper
 from hopfleet.planner.mapping.repairs import Repairs
+from hopfleet.planner.paths.steps.lacking_proofs import LackingProofs
+from hopfleet.planner.paths.steps.refused_neighbours import RefusedNeighbours
+from hopfleet.planner.paths.steps.sample import Sample, sample_of
+from hopfleet.planner.paths.tracing.tracer import Tracer
 from hopfleet.planner.probing import Prober, Progress, Row
 from hopfleet.planner.repeats import originals
-from hopfleet.planner.steps.lacking_proofs import LackingProofs
-from hopfleet.planner.steps.refused_neighbours import RefusedNeighbours
-from hopfleet.planner.steps.sample import Sample, sample_of
-from hopfleet.planner.tracing.tracer import Tracer
 
 # The findings that other shards, and a successor, follow.
 SHARED = ("stand_ins", "links", "gaps", "aliases", "crossed", "claimed", "searched", "backlogs")

@@ -7,10 +7,10 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike
 
+from hopfleet.core.arrays import NONE, Array
 from hopfleet.core.findings import Purpose
 from hopfleet.core.probes import Method, Outcome, Result
 from hopfleet.core.tasks import Future
-from hopfleet.maps.arrays import NONE, Array
 from hopfleet.planner.probing import Flow, Flows, Footprint, Prober
 
 TARGET = -2  # in place of a responder's id: the probe's own target

@@ -7,6 +7,7 @@ from random import Random
 from hopfleet.aliases.counters import Reading
 from hopfleet.aliases.positions import LANDMARKS
 from hopfleet.aliases.resolver import Resolver
+from hopfleet.budget.keeper.reports import Advice
 from hopfleet.core.addresses import BLOCK_BYTES, Address, is_identity
 from hopfleet.core.bookings import ECHOED
 from hopfleet.core.findings import Purpose
@@ -15,7 +16,6 @@ from hopfleet.core.probes import MAX_HOP_LIMIT, Method, Outcome, Result
 from hopfleet.core.tasks import Future
 from hopfleet.planner.probing import Flow, Row
 from hopfleet.shard.dispatcher import Dispatcher
-from hopfleet.shard.reports import Advice
 
 SPREAD_S = 1.0  # the interfaces of a bundle of links come to light together, and share a budget
 ANSWERING = 0.2  # of the routers send a Port Unreachable

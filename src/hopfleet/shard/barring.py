@@ -13,12 +13,12 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from hopfleet.core.arrays import last_rows
 from hopfleet.core.blocklist import Blocklist
 from hopfleet.core.findings import Ending, Findings
 from hopfleet.core.job import Job, Targets
 from hopfleet.core.prefix_table import MASKS
-from hopfleet.maps.arrays import last_rows
-from hopfleet.shard.notebook import gather
+from hopfleet.planner.notebook import gather
 
 
 def confined(targets: Targets, blocklist: Blocklist) -> Targets:

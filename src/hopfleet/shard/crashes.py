@@ -18,8 +18,8 @@ from hopfleet.core.findings import NO_PREFIX, Findings
 from hopfleet.core.job import Job, Prefix
 from hopfleet.planner.blocks import blocks_of
 from hopfleet.planner.mapping.backlog import Offer
+from hopfleet.planner.notebook import gather, to_findings, to_rows
 from hopfleet.planner.probing import Flow, Prober, Progress, Row
-from hopfleet.shard.notebook import gather, to_findings, to_rows
 
 BLOCK_CRASHES, FUTILE_CRASHES = 2, 4
 TABLES = "crashes", "abandoned", "ends", "members", "trees", "settled", "backlogs"

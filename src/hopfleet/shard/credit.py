@@ -12,10 +12,10 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from hopfleet.core.addresses import Address
+from hopfleet.core.arrays import to_numpy
 from hopfleet.core.findings import NO_PREFIX, RECHECK
 from hopfleet.core.job import Job
 from hopfleet.core.probes import Result
-from hopfleet.maps.arrays import to_numpy
 from hopfleet.planner.blocks import all_blocks
 from hopfleet.planner.probing import Flow, Prober
 

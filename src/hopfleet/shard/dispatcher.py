@@ -7,31 +7,31 @@ from collections.abc import Hashable, Iterable, Sequence
 
 from numpy.typing import ArrayLike
 
+from hopfleet.budget.pricing.booker import MOST_CLAIMS, Booker
+from hopfleet.budget.pricing.copies import Copies
+from hopfleet.budget.pricing.discovery import DISCOVERY_S, Discovery
+from hopfleet.budget.pricing.gateways import Gateways
+from hopfleet.budget.pricing.gauges import Gauges
+from hopfleet.budget.pricing.last_hops import TightLastHops
+from hopfleet.budget.pricing.outlook import Outlook
+from hopfleet.budget.pricing.places import Places
+from hopfleet.budget.pricing.requests import Request, is_late_refusal
+from hopfleet.budget.pricing.witness import Witness
 from hopfleet.core.blocklist import Blocklist
 from hopfleet.core.bookings import ALIAS, LIVE, Booking, Claim, Slots
 from hopfleet.core.findings import NO_PREFIX, Purpose
 from hopfleet.core.job import Job
 from hopfleet.core.probes import LATEST_SEND_S, MAX_HOP_LIMIT, Method, Outcome, Probe, Result
 from hopfleet.core.tasks import Future, Tasks
+from hopfleet.planner.notebook import Notebook
 from hopfleet.planner.probing import AddressIds, Flow, Footprint
 from hopfleet.shard.attendance import Attendance
-from hopfleet.shard.booker import MOST_CLAIMS, Booker
-from hopfleet.shard.copies import Copies
 from hopfleet.shard.credit import Credit
-from hopfleet.shard.discovery import DISCOVERY_S, Discovery
 from hopfleet.shard.flukes import Flukes
-from hopfleet.shard.gateways import Gateways
-from hopfleet.shard.gauges import Gauges
-from hopfleet.shard.last_hops import TightLastHops
 from hopfleet.shard.lateness import Lateness
 from hopfleet.shard.lessor import Lessor
 from hopfleet.shard.meanings import Meanings
-from hopfleet.shard.notebook import Notebook
-from hopfleet.shard.outlook import Outlook
-from hopfleet.shard.places import Places
 from hopfleet.shard.replay import Replay
-from hopfleet.shard.requests import Request, is_late_refusal
-from hopfleet.shard.witness import Witness
 
 _NO_HOP = {  # and their counters
     Outcome.LATE: "late_errors",

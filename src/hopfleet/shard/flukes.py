@@ -10,16 +10,16 @@ from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from hopfleet.budget.pricing.agenda import Agenda
+from hopfleet.budget.pricing.gauges import NEAR_HOPS
+from hopfleet.budget.pricing.outlook import Outlook
+from hopfleet.budget.pricing.requests import Request, expired_from
 from hopfleet.core.addresses import text
 from hopfleet.core.bookings import ALIAS, LIVE
 from hopfleet.core.probes import Outcome, Result
+from hopfleet.evidence.outages import OUTAGE_S, got_through
+from hopfleet.evidence.trace import distance, is_from_host
 from hopfleet.planner.constants import OWN_HOPS, REFILL_S
-from hopfleet.shard.agenda import Agenda
-from hopfleet.shard.gauges import NEAR_HOPS
-from hopfleet.shard.outlook import Outlook
-from hopfleet.shard.requests import Request, expired_from
-from hopfleet.topology.outages import OUTAGE_S, got_through
-from hopfleet.topology.trace import distance, is_from_host
 
 STEADY_FROM = 3  # repeats that a router has refused too, after which one is enough
 BELIEVED_S = 60.0  # for one vantage and origin, whose route may come back

@@ -10,13 +10,13 @@ from collections.abc import Callable
 
 import pyarrow as pa
 
+from hopfleet.budget.pricing.gauges import Gauges
+from hopfleet.budget.pricing.outlook import Outlook
+from hopfleet.budget.pricing.requests import Request, expired_from
 from hopfleet.core.addresses import Address
 from hopfleet.core.probes import LATEST_REPLY_S, Result
 from hopfleet.planner.constants import DISCOVERY_S, REFILL_S
 from hopfleet.planner.probing import Flow
-from hopfleet.shard.gauges import Gauges
-from hopfleet.shard.outlook import Outlook
-from hopfleet.shard.requests import Request, expired_from
 
 SPARE = 1.1  # times the slowest refusal so far
 _STEADY_BYTES = 14  # of a target, which all flows toward its prefix share

@@ -17,7 +17,7 @@ from hopfleet.core.probes import (
     Probe,
     Result,
 )
-from hopfleet.shard.notebook import shared
+from hopfleet.planner.notebook import shared
 from hopfleet.shard.probation import Probation
 from hopfleet.shard.punctuality import SPELL_S, Punctuality
 

@@ -4,12 +4,12 @@ from collections import Counter, deque
 from collections.abc import Mapping, Sequence
 from itertools import islice
 
+from hopfleet.budget.keeper.news import read_rows, write_news
+from hopfleet.budget.keeper.reports import Advice, Cursors, News, Report
+from hopfleet.budget.pricing.gauges import SHORTEST_ROUND_S
 from hopfleet.core.reports import RouterLoad
 from hopfleet.planner.probing import Plan, Row
 from hopfleet.shard.dispatcher import Dispatcher
-from hopfleet.shard.gauges import SHORTEST_ROUND_S
-from hopfleet.shard.news import read_rows, write_news
-from hopfleet.shard.reports import Advice, Cursors, News, Report
 
 MOST_NEWS_ITEMS = 8  # in one Report
 # A keeper that died may not have passed these on, and the next takes its own reading as known.

@@ -9,11 +9,11 @@ from hopfleet.core.bookings import LONE_TRACE_S, TRACE_TIMEOUT_S
 from hopfleet.core.errors import OUT_OF_TIME, HopfleetError
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Future
+from hopfleet.evidence import ends
+from hopfleet.evidence.trace import Trace
 from hopfleet.planner.constants import DISCOVERY_S, LONG_LOOK, LONGEST_PATH
 from hopfleet.planner.probing import Flow, Footprint
 from hopfleet.shard.live_turns import LiveTurns
-from hopfleet.topology import ends
-from hopfleet.topology.trace import Trace
 
 PATIENCE_S, POLL_S = 0.5, 0.05  # between the hops that are asked past a silent one
 WITNESSES = 2  # earlier hops that are asked, twice each, whether the vantage still hears

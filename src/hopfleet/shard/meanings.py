@@ -18,9 +18,9 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.findings import NO_PREFIX, Purpose
 from hopfleet.core.probes import ADDRESS_UNREACHABLE, MAX_HOP_LIMIT, Method, Outcome, Result
 from hopfleet.core.tasks import Task, Work
+from hopfleet.evidence.trace import distance, is_from_host, is_hosts_own, may_be_refuser
 from hopfleet.planner import constants
 from hopfleet.planner.probing import Flow, Footprint, Prober
-from hopfleet.topology.trace import distance, is_from_host, is_hosts_own, may_be_refuser
 
 BRANCH_TRIES = 8
 

@@ -12,14 +12,14 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from hopfleet.core.addresses import Address
+from hopfleet.core.arrays import Array, to_numpy
 from hopfleet.core.findings import NO_PREFIX, Findings, Purpose
 from hopfleet.core.job import Job
 from hopfleet.core.probes import Result
-from hopfleet.maps.arrays import Array, to_numpy
-from hopfleet.maps.hops import Outdated, results_in
+from hopfleet.evidence import outages
+from hopfleet.evidence.hops import Outdated, results_in
 from hopfleet.planner import constants
 from hopfleet.planner.probing import Flow
-from hopfleet.topology import outages
 
 MOST_RESULTS = 500_000  # more than a shard's unfinished work has drawn
 _APART_S = np.float64(1e8)  # longer than any round

@@ -11,6 +11,9 @@ from typing import TypeAlias
 import pyarrow.compute as pc
 from msgspec.structs import replace
 
+from hopfleet.budget.keeper.news import TABLES
+from hopfleet.budget.keeper.reports import Advice, Report
+from hopfleet.budget.pricing.last_hops import TightLastHops
 from hopfleet.core.addresses import Address, text
 from hopfleet.core.bookings import Booking, Slots
 from hopfleet.core.errors import HopfleetError, InputError
@@ -21,21 +24,18 @@ from hopfleet.core.reports import ShardStatus
 from hopfleet.core.tasks import Future
 from hopfleet.maps.reader import Map
 from hopfleet.maps.succession import vantages_of
+from hopfleet.planner.notebook import Notebook, gather, to_rows
 from hopfleet.planner.probing import Flow, Plan, Prober, Row
 from hopfleet.planner.survey import SHARED, Survey
 from hopfleet.shard.aliasing import Aliasing
 from hopfleet.shard.barring import without_barred
 from hopfleet.shard.crashes import Crashes
 from hopfleet.shard.dispatcher import Dispatcher
-from hopfleet.shard.last_hops import TightLastHops
 from hopfleet.shard.lessor import Lessor
 from hopfleet.shard.liaison import Liaison
 from hopfleet.shard.live import trace_live
 from hopfleet.shard.live_turns import LiveTurns
-from hopfleet.shard.news import TABLES
-from hopfleet.shard.notebook import Notebook, gather, to_rows
 from hopfleet.shard.replay import Replay
-from hopfleet.shard.reports import Advice, Report
 
 TICK_S, LATE_TICK_S = 0.02, 0.025
 REPORT_S = 0.1

@@ -7,14 +7,14 @@ from typing import Generic, TypeVar
 
 import msgspec
 
+from hopfleet.budget.keeper.keeper import RESOLVE_S, Keeper
+from hopfleet.budget.keeper.reports import Advice, Report
 from hopfleet.control.tenure import MAX_DRIFT, RENEW_S, TERM_S
 from hopfleet.core.bookings import Booking, Slots
 from hopfleet.core.findings import Findings
 from hopfleet.core.job import Job
 from hopfleet.core.probes import Ask, Grant
 from hopfleet.lab.simulator.world import Process, World
-from hopfleet.shard.keeper import RESOLVE_S, Keeper
-from hopfleet.shard.reports import Advice, Report
 from hopfleet.shard.shard import REPORT_S, TICK_S, Shard
 
 TAKE_OVER_S = TERM_S * (1 + MAX_DRIFT)  # after the last renewal

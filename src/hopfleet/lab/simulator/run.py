@@ -12,6 +12,8 @@ from pathlib import Path
 import numpy as np
 import pyarrow.compute as pc
 
+from hopfleet.budget.keeper.keeper import Keeper
+from hopfleet.builder.build import build
 from hopfleet.core.findings import Findings
 from hopfleet.core.job import Job
 from hopfleet.core.reports import ShardStatus
@@ -21,9 +23,7 @@ from hopfleet.lab.simulator.agents import AgentProcess
 from hopfleet.lab.simulator.coordinators import START, Fleet
 from hopfleet.lab.simulator.faults import Conditions, Incident, Mishap
 from hopfleet.lab.simulator.world import Process, World
-from hopfleet.maps.build import build
-from hopfleet.maps.manifest import Manifest, read_manifest
-from hopfleet.shard.keeper import Keeper
+from hopfleet.mapfile.manifest import Manifest, read_manifest
 from hopfleet.shard.shard import Shard
 
 ROUND_LIMIT_S = 6 * 3600.0

@@ -7,6 +7,8 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from hopfleet.budget.keeper.keeper import Keeper
+from hopfleet.builder.build import build
 from hopfleet.core.bookings import Booking
 from hopfleet.core.events import Event, Reading
 from hopfleet.core.job import Job
@@ -18,10 +20,8 @@ from hopfleet.lab.simulator.coordinators import START, Fleet
 from hopfleet.lab.simulator.faults import Conditions
 from hopfleet.lab.simulator.run import QUIET, Stage
 from hopfleet.lab.simulator.world import World
-from hopfleet.maps.build import build
 from hopfleet.monitor.charts import MOST_EARLIER, Chart
 from hopfleet.monitor.monitor import Monitor
-from hopfleet.shard.keeper import Keeper
 from hopfleet.shard.shard import Shard
 
 REPORT_S = 1.0

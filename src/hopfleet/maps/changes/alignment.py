@@ -4,9 +4,9 @@ from functools import cache, cached_property
 
 import numpy as np
 
+from hopfleet.core.arrays import NONE, Array, components, distinct, find
 from hopfleet.core.probes import Outcome
-from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, components, distinct, find
+from hopfleet.mapfile import index as ix
 from hopfleet.maps.reader import Map
 
 

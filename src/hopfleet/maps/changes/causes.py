@@ -13,14 +13,14 @@ from typing import NamedTuple
 import numpy as np
 
 from hopfleet.core.addresses import share_a_link
-from hopfleet.maps import index as ix
-from hopfleet.maps.arcs import rows_at
-from hopfleet.maps.arrays import NONE, Array, components, distinct, packed
+from hopfleet.core.arrays import NONE, Array, components, distinct, packed
+from hopfleet.evidence.sightings import link_key
+from hopfleet.mapfile import index as ix
+from hopfleet.mapfile.arcs import rows_at
 from hopfleet.maps.changes.alignment import Side
 from hopfleet.maps.changes.links import Missing
 from hopfleet.maps.changes.pairs import Comparison
 from hopfleet.maps.changes.ways import Ways, ways_of
-from hopfleet.maps.sightings import link_key
 from hopfleet.maps.wires import Wires
 
 MOST_MOVED = 10_000  # pairs with a moved flow that are weighed, beside each link's own witnesses

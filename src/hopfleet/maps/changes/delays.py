@@ -10,14 +10,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hopfleet.maps import index as ix
-from hopfleet.maps.arcs import rows_under
-from hopfleet.maps.arrays import NONE, Array, find, first_rows, hashed, last_rows, run_starts
-from hopfleet.maps.building.delays import find_views
+from hopfleet.core.arrays import NONE, Array, find, first_rows, hashed, last_rows, run_starts
+from hopfleet.evidence.link_views import find_views
+from hopfleet.evidence.sightings import link_key
+from hopfleet.mapfile import index as ix
+from hopfleet.mapfile.arcs import rows_under
 from hopfleet.maps.changes.alignment import Alignment, Side
 from hopfleet.maps.changes.latency import LEAST_MS, Timing, matters
 from hopfleet.maps.changes.ways import Ways
-from hopfleet.maps.sightings import link_key
 
 WITNESSES = 2  # vantages, routers or answers of a target, that confirm a change
 SPREADS = 3  # by which two delays must differ, if different vantages measured them

@@ -4,11 +4,11 @@ from typing import TypeAlias
 
 import numpy as np
 
+from hopfleet.core.arrays import NONE, Array, find, search
 from hopfleet.core.findings import Ending
 from hopfleet.core.probes import Outcome
-from hopfleet.maps import index as ix
-from hopfleet.maps.arcs import rows_at
-from hopfleet.maps.arrays import NONE, Array, find, search
+from hopfleet.mapfile import index as ix
+from hopfleet.mapfile.arcs import rows_at
 from hopfleet.maps.changes.alignment import Alignment
 from hopfleet.maps.cutoffs import cutoff_rows
 from hopfleet.maps.endings import ending_of, may_share_ending

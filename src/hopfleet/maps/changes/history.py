@@ -4,11 +4,11 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from hopfleet.core.arrays import NONE, Array, distinct, find
 from hopfleet.core.errors import InputError
 from hopfleet.core.prefix_table import keys_of
 from hopfleet.inputs import parse_prefix
 from hopfleet.maps.answers import DetailedRoute, PathHistory, PathVersion
-from hopfleet.maps.arrays import NONE, Array, distinct, find
 from hopfleet.maps.changes.pairs import Comparison, Difference, Verdicts
 from hopfleet.maps.explain import detailed_route, measurements
 from hopfleet.maps.inference.walk import is_complete, walk

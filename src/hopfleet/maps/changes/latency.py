@@ -4,8 +4,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, find, hashed, last_rows, run_starts
+from hopfleet.core.arrays import NONE, Array, find, hashed, last_rows, run_starts
+from hopfleet.mapfile import index as ix
 from hopfleet.maps.changes.ways import Ways
 
 LEAST_MS, LEAST_SHARE = 10.0, 0.2  # by which the slower exceeds the quicker

@@ -2,17 +2,17 @@
 
 import numpy as np
 
-from hopfleet.maps import index as ix
-from hopfleet.maps.arcs import arcs_between, far_of, near_of, rows_at, rows_under
-from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, hashed, search, spans
+from hopfleet.core.arrays import NONE, Array, distinct, find, first_rows, hashed, search, spans
+from hopfleet.evidence.hops import flow_steps
+from hopfleet.evidence.rules import flows_needed
+from hopfleet.evidence.sightings import link_key, link_of
+from hopfleet.mapfile import index as ix
+from hopfleet.mapfile.arcs import arcs_between, far_of, near_of, rows_at, rows_under
 from hopfleet.maps.changes.alignment import Alignment, Side
 from hopfleet.maps.changes.moves import have_moved
 from hopfleet.maps.changes.repeats import Repeats
 from hopfleet.maps.changes.ways import Ways
-from hopfleet.maps.hops import flow_steps
 from hopfleet.maps.inference.walk import chunks, is_complete, walk
-from hopfleet.maps.sightings import link_key, link_of
-from hopfleet.topology.rules import flows_needed
 
 # A link that so many pairs met in one round is not missed by chance in the other.
 ENOUGH_PAIRS = 8

@@ -2,12 +2,12 @@
 
 import numpy as np
 
-from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, distinct
+from hopfleet.core.arrays import NONE, Array, distinct
+from hopfleet.mapfile import index as ix
+from hopfleet.mapfile.labels import is_traced
 from hopfleet.maps.changes.alignment import Alignment, Side
 from hopfleet.maps.changes.ways import ways_of
 from hopfleet.maps.inference.walk import chunks
-from hopfleet.maps.labels import is_traced
 
 
 def have_moved(both: Alignment, old_ids: Array, new_ids: Array) -> Array:

@@ -6,10 +6,12 @@ from typing import get_args
 
 import numpy as np
 
-from hopfleet.maps import index as ix
+from hopfleet.core.arrays import NONE, Array, find, first_rows, hashed, in_threads
+from hopfleet.evidence.rules import flows_needed
+from hopfleet.mapfile import index as ix
+from hopfleet.mapfile.arcs import rows_at
+from hopfleet.mapfile.labels import is_traced
 from hopfleet.maps.answers import Kind
-from hopfleet.maps.arcs import rows_at
-from hopfleet.maps.arrays import NONE, Array, find, first_rows, hashed, in_threads
 from hopfleet.maps.changes.alignment import Alignment, Side
 from hopfleet.maps.changes.delays import Delays
 from hopfleet.maps.changes.endings import compare_endings
@@ -19,9 +21,7 @@ from hopfleet.maps.changes.moves import have_moved
 from hopfleet.maps.changes.repeats import Repeats
 from hopfleet.maps.changes.ways import Ways, ways_of
 from hopfleet.maps.inference.walk import chunks
-from hopfleet.maps.labels import is_traced
 from hopfleet.maps.reader import Map
-from hopfleet.topology.rules import flows_needed
 
 KINDS: tuple[Kind, ...] = get_args(Kind)
 ENOUGH_FLOWS = flows_needed(2, 0.05)  # at a fork, for one of them to find a third branch

@@ -5,8 +5,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, find, first_rows
+from hopfleet.core.arrays import NONE, Array, find, first_rows
+from hopfleet.mapfile import index as ix
 from hopfleet.maps.changes.pairs import Difference, Verdicts
 from hopfleet.maps.changes.repeats import Repeats
 from hopfleet.maps.changes.ways import Ways

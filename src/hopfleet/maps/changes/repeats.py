@@ -10,11 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hopfleet.core.probes import Outcome
-from hopfleet.maps import index as ix
-from hopfleet.maps.answers import Contradiction
-from hopfleet.maps.arcs import rows_at, rows_under
-from hopfleet.maps.arrays import (
+from hopfleet.core.arrays import (
     NONE,
     Array,
     distinct,
@@ -25,6 +21,10 @@ from hopfleet.maps.arrays import (
     search,
     spans,
 )
+from hopfleet.core.probes import Outcome
+from hopfleet.mapfile import index as ix
+from hopfleet.mapfile.arcs import rows_at, rows_under
+from hopfleet.maps.answers import Contradiction
 from hopfleet.maps.changes.alignment import Alignment, Side
 
 REPLIES_PER_TASK = 1 << 18  # which a thread joins within its cache

@@ -5,19 +5,19 @@ from collections.abc import Callable
 import msgspec
 import numpy as np
 
+from hopfleet.core.arrays import NONE, Array, distinct
 from hopfleet.core.errors import InputError
-from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, distinct
+from hopfleet.mapfile import index as ix
+from hopfleet.mapfile.labels import is_traced
 from hopfleet.maps.changes.alignment import Alignment, Side
 from hopfleet.maps.changes.pairs import Comparison, Verdicts
-from hopfleet.maps.drains import usage
-from hopfleet.maps.drains.naming import Names
-from hopfleet.maps.drains.subjects import ANY, Part, Subject
 from hopfleet.maps.inference.classes import Batch, Classes
 from hopfleet.maps.inference.engine import Pairs
-from hopfleet.maps.inference.listed import steps
-from hopfleet.maps.labels import is_traced
+from hopfleet.maps.listed import steps
 from hopfleet.maps.paths import infer
+from hopfleet.maps.queries.drains import usage
+from hopfleet.maps.queries.drains.naming import Names
+from hopfleet.maps.queries.drains.subjects import ANY, Part, Subject
 
 MOST_PAIRS = 100_000  # of more, a random so many are compared
 

@@ -6,14 +6,14 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from hopfleet.core.arrays import NONE
 from hopfleet.maps import answers
-from hopfleet.maps.arrays import NONE
 from hopfleet.maps.changes.causes import Finding
 from hopfleet.maps.changes.pairs import KINDS, Comparison, Verdicts
 from hopfleet.maps.changes.partings import Parting, partings
 from hopfleet.maps.changes.scope import Scope
+from hopfleet.maps.queries.traffic import users_of
 from hopfleet.maps.reader import Map
-from hopfleet.maps.traffic import users_of
 
 
 @dataclass

@@ -5,10 +5,10 @@ from functools import cached_property
 
 import numpy as np
 
+from hopfleet.core.arrays import NONE, Array, distinct, find
 from hopfleet.core.probes import Outcome
-from hopfleet.maps import index as ix
-from hopfleet.maps.arcs import rows_at
-from hopfleet.maps.arrays import NONE, Array, distinct, find
+from hopfleet.mapfile import index as ix
+from hopfleet.mapfile.arcs import rows_at
 from hopfleet.maps.changes.alignment import Side
 from hopfleet.maps.inference.walk import (
     answering,

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from typing import Self, TypeAlias
 
-from hopfleet.maps.arrays import Array
+from hopfleet.core.arrays import Array
 
 WIDTH: int
 END: int

@@ -10,9 +10,9 @@ from typing import NamedTuple, TypeVar
 
 import numpy as np
 
-from hopfleet.maps import index as ix
-from hopfleet.maps.arcs import rows_under
-from hopfleet.maps.arrays import NONE, Array, distinct, hashed, in_threads, inverse, run_starts
+from hopfleet.core.arrays import NONE, Array, distinct, hashed, in_threads, inverse, run_starts
+from hopfleet.mapfile import index as ix
+from hopfleet.mapfile.arcs import rows_under
 from hopfleet.maps.inference.engine import Pairs
 
 PATHS_PER_BATCH = 30_000

@@ -8,10 +8,10 @@ from weakref import WeakKeyDictionary
 import numpy as np
 
 from hopfleet.core.addresses import share_a_link
-from hopfleet.maps import index as ix
-from hopfleet.maps.arcs import arcs_between, rows_at
-from hopfleet.maps.arrays import NONE, Array, packed
-from hopfleet.maps.checksums import CheckedColumn
+from hopfleet.core.arrays import NONE, Array, packed
+from hopfleet.mapfile import index as ix
+from hopfleet.mapfile.arcs import arcs_between, rows_at
+from hopfleet.mapfile.checksums import CheckedColumn
 from hopfleet.maps.inference._engine import Engine
 
 _ENGINES: WeakKeyDictionary[ix.Index, Engine] = WeakKeyDictionary()  # each learns where keys start

@@ -7,8 +7,8 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, find
+from hopfleet.core.arrays import NONE, Array, find
+from hopfleet.mapfile import index as ix
 from hopfleet.maps.inference import _engine
 from hopfleet.maps.inference.engine import Pairs, engine_of, numbers
 

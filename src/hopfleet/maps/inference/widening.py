@@ -2,8 +2,8 @@
 
 from dataclasses import dataclass
 
-from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import Array
+from hopfleet.core.arrays import Array
+from hopfleet.mapfile import index as ix
 from hopfleet.maps.inference.engine import Pairs, engine_of, numbers
 
 

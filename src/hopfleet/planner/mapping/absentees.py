@@ -12,18 +12,18 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from hopfleet.core.addresses import Address, is_identity
+from hopfleet.core.arrays import last_rows, to_numpy
 from hopfleet.core.findings import Ending, Findings
-from hopfleet.maps.arrays import last_rows, to_numpy
-from hopfleet.maps.index import pair_key
+from hopfleet.mapfile.index import pair_key
 from hopfleet.planner import constants
-from hopfleet.planner.census import End
+from hopfleet.planner.last_hops import End
 from hopfleet.planner.mapping.route import Route
-from hopfleet.planner.membership import Table
 from hopfleet.planner.model.tree import Destination, Tree
+from hopfleet.planner.paths.membership import Table
+from hopfleet.planner.paths.steps.spanning import Spanning
+from hopfleet.planner.paths.steps.spines import Spines
+from hopfleet.planner.paths.tracing.tracer import Tracer
 from hopfleet.planner.probing import Unsent
-from hopfleet.planner.steps.spanning import Spanning
-from hopfleet.planner.steps.spines import Spines
-from hopfleet.planner.tracing.tracer import Tracer
 
 # Vantages. In a larger fleet a prefix is seldom compared with its tree from any given one. So a
 # sample of each class is compared, and speaks for it.

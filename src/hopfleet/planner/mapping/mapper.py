@@ -10,18 +10,18 @@ from hopfleet.core.job import Job
 from hopfleet.core.tasks import Group, Turnstile
 from hopfleet.planner import constants
 from hopfleet.planner.blocks import cost_of
-from hopfleet.planner.census import Census
+from hopfleet.planner.last_hops import Census
 from hopfleet.planner.last_map import LastMap
 from hopfleet.planner.mapping.absentees import Absentees
 from hopfleet.planner.mapping.backlog import Backlog
 from hopfleet.planner.mapping.origin import Crew, Origin
 from hopfleet.planner.model.last_graph import LastGraph
 from hopfleet.planner.model.tree import Destination
+from hopfleet.planner.paths.steps.passages import Passages
+from hopfleet.planner.paths.steps.spanning import Spanning
+from hopfleet.planner.paths.steps.spines import Spines
+from hopfleet.planner.paths.tracing.tracer import Stage, Tracer
 from hopfleet.planner.probing import Row
-from hopfleet.planner.steps.passages import Passages
-from hopfleet.planner.steps.spanning import Spanning
-from hopfleet.planner.steps.spines import Spines
-from hopfleet.planner.tracing.tracer import Stage, Tracer
 
 
 class Mapper:

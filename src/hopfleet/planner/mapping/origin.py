@@ -10,21 +10,21 @@ from itertools import chain, compress
 from typing import TypeAlias
 
 from hopfleet.core.addresses import Address, is_identity
+from hopfleet.core.arrays import NONE
 from hopfleet.core.findings import Ending
 from hopfleet.core.tasks import Future, Group, Task
-from hopfleet.maps.arrays import NONE
 from hopfleet.planner import constants
-from hopfleet.planner.census import Census, End
+from hopfleet.planner.last_hops import Census, End
 from hopfleet.planner.mapping.route import Route, Site
-from hopfleet.planner.membership import Difference, Table
 from hopfleet.planner.model.graph import Interface, Node
 from hopfleet.planner.model.tree import Destination, Tree
+from hopfleet.planner.paths.membership import Difference, Table
+from hopfleet.planner.paths.steps.past_targets import look_past_targets
+from hopfleet.planner.paths.steps.spanning import Spanning
+from hopfleet.planner.paths.steps.spines import Spines
+from hopfleet.planner.paths.tracing.leads import Leads, note_ends
+from hopfleet.planner.paths.tracing.tracer import Stage, Tracer
 from hopfleet.planner.probing import Unsent
-from hopfleet.planner.steps.past_targets import look_past_targets
-from hopfleet.planner.steps.spanning import Spanning
-from hopfleet.planner.steps.spines import Spines
-from hopfleet.planner.tracing.leads import Leads, note_ends
-from hopfleet.planner.tracing.tracer import Stage, Tracer
 
 # Which prefix a tree should be traced toward. Probes past the end of the first two cost no budget.
 _FITNESS = (Ending.REACHED, Ending.DARK, Ending.UNREACHABLE, Ending.PACKET_TOO_BIG, Ending.LOOP)

@@ -9,18 +9,18 @@ from typing import Any, TypeAlias
 import numpy as np
 
 from hopfleet.core.addresses import Address
+from hopfleet.core.arrays import Array
 from hopfleet.core.findings import SCHEMAS, Purpose
 from hopfleet.core.job import Job
-from hopfleet.maps.arrays import Array
 from hopfleet.planner import constants
-from hopfleet.planner.changes.answers import Answers
-from hopfleet.planner.changes.ledger import Ledger
-from hopfleet.planner.changes.rerouting import Rerouting
+from hopfleet.planner.checks.answers import Answers
+from hopfleet.planner.checks.ledger import Ledger
+from hopfleet.planner.checks.rerouting import Rerouting
 from hopfleet.planner.mapping.absentees import Lack
 from hopfleet.planner.mapping.mapper import Mapper
+from hopfleet.planner.paths.steps.sample import Sample
+from hopfleet.planner.paths.tracing.tracer import Tracer
 from hopfleet.planner.repeats import Sent, wavers
-from hopfleet.planner.steps.sample import Sample
-from hopfleet.planner.tracing.tracer import Tracer
 
 TESTED_DOUBTS = 6
 

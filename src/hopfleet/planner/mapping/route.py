@@ -7,19 +7,19 @@ from itertools import takewhile
 from hopfleet.core.findings import Ending
 from hopfleet.core.tasks import Task
 from hopfleet.planner import constants
-from hopfleet.planner.census import End
-from hopfleet.planner.membership import Comparison, Difference, Part, Sign, Table
+from hopfleet.planner.last_hops import End
 from hopfleet.planner.model.graph import Interface, Node
 from hopfleet.planner.model.tree import Tree
-from hopfleet.planner.steps.checks import check_steps
-from hopfleet.planner.steps.grafting import Border, graft
-from hopfleet.planner.steps.loops import turn_back
-from hopfleet.planner.steps.reply_sources import ask_for_reply_sources
-from hopfleet.planner.steps.search import Search
-from hopfleet.planner.steps.spines import Spines
-from hopfleet.planner.steps.uplinks import check_uplinks
-from hopfleet.planner.tracing.long_ways import trace_back
-from hopfleet.planner.tracing.tracer import Tracer
+from hopfleet.planner.paths.membership import Comparison, Difference, Part, Sign, Table
+from hopfleet.planner.paths.steps.checks import check_steps
+from hopfleet.planner.paths.steps.grafting import Border, graft
+from hopfleet.planner.paths.steps.loops import turn_back
+from hopfleet.planner.paths.steps.reply_sources import ask_for_reply_sources
+from hopfleet.planner.paths.steps.search import Search
+from hopfleet.planner.paths.steps.spines import Spines
+from hopfleet.planner.paths.steps.uplinks import check_uplinks
+from hopfleet.planner.paths.tracing.long_ways import trace_back
+from hopfleet.planner.paths.tracing.tracer import Tracer
 
 
 @dataclass(eq=False)

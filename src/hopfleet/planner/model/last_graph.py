@@ -5,8 +5,8 @@ from dataclasses import dataclass
 import numpy as np
 
 from hopfleet.core.addresses import Address
-from hopfleet.maps.arcs import arcs_between, gap_of
-from hopfleet.maps.arrays import NONE
+from hopfleet.core.arrays import NONE
+from hopfleet.mapfile.arcs import arcs_between, gap_of
 from hopfleet.planner.last_map import LastMap
 from hopfleet.planner.model.graph import Graph, Link, Node
 

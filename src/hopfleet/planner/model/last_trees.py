@@ -5,9 +5,9 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from hopfleet.maps import index as ix
-from hopfleet.maps.arcs import arcs_between, near_of, rows_under
-from hopfleet.maps.arrays import NONE, Array, distinct
+from hopfleet.core.arrays import NONE, Array, distinct
+from hopfleet.mapfile import index as ix
+from hopfleet.mapfile.arcs import arcs_between, near_of, rows_under
 from hopfleet.planner.model.graph import Arc, Graph, Link, Node
 from hopfleet.planner.model.last_graph import LastGraph, OldArc
 

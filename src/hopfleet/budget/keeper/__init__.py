@@ -1,0 +1,1 @@
+"""The keeper: the one process of a round that holds the calendar and the identities."""

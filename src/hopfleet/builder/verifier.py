@@ -1,0 +1,114 @@
+"""What a map may state as fact: only what this round's saved rows prove, whatever a planner has
+concluded. A link that lacks its proof is doubtful. `ends` does the same for targets."""
+
+from dataclasses import replace
+
+import numpy as np
+import pyarrow as pa
+
+from hopfleet.builder.compact import AddressBook
+from hopfleet.core.arrays import NONE, Array, hashed, last_rows, octets, run_starts, to_numpy
+from hopfleet.core.findings import Ending, Findings
+from hopfleet.core.probes import Outcome
+from hopfleet.evidence import outages, rules
+from hopfleet.evidence.hops import flow_hashes
+from hopfleet.evidence.loops import SHORTEST_TURN
+from hopfleet.evidence.sightings import NO_HOP, Answers, Habits, link_key, proved, sight
+from hopfleet.mapfile import index as ix
+
+
+def verified_links(links: ix.Links, proofs: Array) -> ix.Links:
+    """Paths are inferred along likely links too, but only those with their own proof are links."""
+    lacks_proof = (links.doubt == 0) & ~np.isin(link_key(links.near, links.far, links.gap), proofs)
+    return replace(links, doubt=np.where(lacks_proof, np.uint8(ix.UNCONFIRMED), links.doubt))
+
+
+class Turns:
+    """A flow that comes back to a router, toward a prefix that does not end in that loop, has met
+    one that passed. Its way back is no link, though it held for as long as a proof takes."""
+
+    def __init__(self, found: Findings, book: AddressBook, is_doubted: Array) -> None:
+        """`is_doubted` is by prefix, and up to date for the results that it is given."""
+        self._is_doubted = is_doubted
+        prefix, ending = (to_numpy(found["ends"][name]) for name in ("prefix", "ending"))
+        rows = last_rows(prefix.astype(np.int64))
+        self._straight = prefix[rows][ending[rows] < Ending.LOOP]
+        # The census's end has lasted, though its router may stand at an earlier hop too.
+        self._ends = ix.pair_key(prefix, book.ids(found["ends"]["last_hop"]))[rows]
+        self._recurring = book.ids(found["stand_ins"]["shown"])
+
+    def unproved(self, heard: Answers, prefix: Array, is_old: Array) -> Array:
+        """The keys of the pairs whose proof rests on such replies."""
+        back = _comebacks(heard)
+        key = ix.pair_key(prefix[back], heard.responder[back])
+        stands = ~np.isin(prefix[back], self._straight) & np.isin(key, key[~is_old[back]])
+        stands |= np.isin(key, self._ends)
+        stands &= ~self._is_doubted.take(prefix[back], mode="clip")
+        back = back[~stands & ~np.isin(heard.responder[back], self._recurring)]
+        if not len(back):
+            return np.zeros(0, np.int64)
+        back = np.union1d(back, _in_later_turns(heard, prefix, back))
+        rest = heard._replace(responder=heard.responder.copy())
+        rest.responder[back] = NO_HOP
+        rows = np.flatnonzero(np.isin(heard.flow, heard.flow[back]))
+        with_them, without = (proved(sight(each.take(rows))[0]) for each in (heard, rest))
+        found: Array = np.setdiff1d(with_them, without)
+        return np.setdiff1d(found, proved(sight(rest)[0])) if len(found) else found
+
+
+def _in_later_turns(heard: Answers, prefix: Array, back: Array) -> Array:
+    """The rows of other flows in those loops, which were asked only far out. A vantage's flows
+    differ in length too, so between them only a second turn tells."""
+    rows = np.flatnonzero(np.isin(heard.responder, heard.responder[back]))
+    view = np.unique(ix.pair_key(heard.vantage[rows], heard.responder[rows]), return_inverse=True)[
+        1
+    ]
+    nearest, hop = np.full(len(rows), 255), heard.hop[rows]
+    np.minimum.at(nearest, view, hop)
+    rows = rows[hop >= nearest[view] + 2 * SHORTEST_TURN]
+    key, looped = (ix.pair_key(prefix[each], heard.responder[each]) for each in (rows, back))
+    return np.compress(np.isin(key, looped), rows)
+
+
+def _comebacks(heard: Answers) -> Array:
+    """The rows of replies from an address that their flow has met before, a turn or more nearer.
+    It has not, where it answered for routers that forward expired packets."""
+    rows = np.flatnonzero((heard.responder >= 0) & ~heard.expired)
+    meeting = hashed(heard.flow[rows], heard.responder[rows])
+    order = np.lexsort((heard.id[rows], meeting))
+    rows, starts = rows[order], run_starts(meeting[order])
+    # Each meeting's hops lie below all those before, so that one running minimum serves them all.
+    hop = heard.hop[rows] - (np.arange(len(starts)) << 8).repeat(np.diff(starts, append=len(rows)))
+    return np.compress(hop >= np.minimum.accumulate(hop) + SHORTEST_TURN, rows)
+
+
+def lossy_starts(approaches: ix.Approaches, replies: ix.Replies, habits: Habits) -> Array:
+    """The keys of the gaps with which paths begin, and inside which their vantage has heard a
+    router that loses replies. No count of unanswered probes proves those."""
+    first = np.flatnonzero((approaches.near == NONE) & (approaches.gap > 0))
+    key, gap = approaches.key[first], approaches.gap[first]
+    heard = replies.sent_by(np.flatnonzero(rules.is_limited(habits.lost, habits.asked_again)))
+    nearest = np.full(1 << 16, np.inf)  # by vantage
+    np.minimum.at(nearest, replies.vantage(heard), replies.hop(heard))
+    gaps = link_key(approaches.near[first], ix.low(key), gap)
+    return np.compress(nearest[ix.high(key) >> 8] <= gap, gaps)
+
+
+def refuted_replies(hops: pa.Table) -> Array:
+    """For each result, whether its probe was often sent again once an outage would have passed, and
+    never drew that router's reply."""
+    probe = hashed(flow_hashes(hops), to_numpy(hops["vantage"]), to_numpy(hops["hop_limit"]))
+    time, order = to_numpy(hops["time"].fill_null(np.nan)), probe.argsort()
+    counts = np.diff(run_starts(probe[order]), append=len(order))
+    rows = order[(counts > outages.REFUTING).repeat(counts)]
+    rows, counts = rows[np.lexsort((time[rows], probe[rows]))], counts[counts > outages.REFUTING]
+    asked_again = time[rows[counts.cumsum() - outages.REFUTING]].repeat(counts)
+
+    is_reply = to_numpy(hops["outcome"])[rows] == Outcome.TIME_EXCEEDED
+    rows, asked_again = rows[is_reply], asked_again[is_reply]
+    responder = octets(to_numpy(hops["responder"].take(rows))).view("<u4")
+    reply = np.unique(hashed(probe[rows], *responder.T), return_inverse=True)[1]
+    last_drawn, is_refuted = np.full(len(rows), np.nan), np.zeros(len(hops), bool)
+    np.fmax.at(last_drawn, reply, time[rows])
+    is_refuted[rows] = outages.has_lasted(last_drawn[reply], asked_again)
+    return is_refuted

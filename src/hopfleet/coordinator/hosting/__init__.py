@@ -1,0 +1,1 @@
+"""Where shards and the keeper run, and the processes that run them."""

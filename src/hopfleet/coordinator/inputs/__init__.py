@@ -1,0 +1,1 @@
+"""The operator's files, from the replicas' disks to a round."""

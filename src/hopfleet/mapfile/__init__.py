@@ -1,0 +1,1 @@
+"""The files of a map: its manifest, its index and their checksums."""

@@ -1,0 +1,1 @@
+"""The questions that a map answers, beside `explain` and `diff`."""

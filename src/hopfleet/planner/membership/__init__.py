@@ -1,7 +1,0 @@
-"""Whether prefixes are routed like the one that their tree was traced toward, its *leader*."""
-
-from hopfleet.planner.membership.comparison import Comparison, Difference, Sign
-from hopfleet.planner.membership.places import Part
-from hopfleet.planner.membership.table import Table
-
-__all__ = ["Comparison", "Difference", "Part", "Sign", "Table"]

@@ -1,0 +1,1 @@
+"""From last hops to paths: classes, trees, links and branches."""

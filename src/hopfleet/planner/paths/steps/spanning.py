@@ -1,0 +1,159 @@
+"""Reach a tree from every vantage."""
+
+import zlib
+from collections.abc import Callable
+from contextlib import suppress
+from copy import copy
+
+from hopfleet.core.probes import MAX_FLOW
+from hopfleet.core.tasks import Future, Group, Turnstile, Work
+from hopfleet.planner import constants
+from hopfleet.planner.forecasting.precedents import Precedents
+from hopfleet.planner.model.tree import Tree
+from hopfleet.planner.paths.tracing.proving import router_of
+from hopfleet.planner.paths.tracing.tracer import Stage, Tracer
+from hopfleet.planner.paths.tracing.walk import Walk
+from hopfleet.planner.paths.tracing.walk_plan import PlannedWalk, first_probe, plan_walks
+from hopfleet.planner.probing import Flow, Unsent
+
+PATIENCE_S = 4.0  # with a walk that others wait to join
+
+
+class Spanning:
+    """Each walk spares later ones, so few go at first: in each tree, and in the whole shard."""
+
+    def __init__(self, tracer: Tracer) -> None:
+        self._tracer, self._precedents = tracer, Precedents()
+        self.blind: set[tuple[int, int]] = set()  # trees, and vantages that meet no router at all
+        self._walks = Turnstile(
+            tracer.tasks, max(len(tracer.graph.vantages), constants.FIRST_WALKS)
+        )
+
+    def of(self, tracer: Tracer) -> "Spanning":
+        """For another tracer with the same graph."""
+        other = copy(self)
+        other._tracer, other.blind = tracer, set()
+        return other
+
+    async def span(
+        self, tree: Tree, vantages: list[int], mostly: Future[None] | None = None
+    ) -> None:
+        """Each vantage that gets through becomes an ingress of the tree. `mostly` is resolved when
+        only stragglers are left."""
+        tracer, tasks, walks = self._tracer, self._tracer.tasks, self._walks
+        await tracer.recall(tree)
+        tracer.forecast.trees += not tree.ingresses
+        waiting, group = tracer.random.sample(vantages, len(vantages)), Group(tracer.tasks)
+        # Those without an agent go last, so that nobody waits for them.
+        alive = set(tracer.prober.alive)
+        waiting.sort(key=lambda vantage: (vantage in alive, vantage == tree.witness))
+
+        failed: list[int] = []
+        asked: dict[int, Flow] = {}
+        matched_at = ended = 0
+
+        async def reach(vantage: int) -> int:
+            """Returns how many walks to start next."""
+            nonlocal matched_at, ended
+            await walks.enter(tree.destination.rank)
+            if len(tree.ingresses) > 2 * matched_at:
+                matched_at = len(tree.ingresses)
+                self._precedents.match(tree)
+            with suppress(Unsent):
+                first = asked.pop(vantage, None)
+                if not await self._reach(tree, first or self._first_flow(tree, vantage)):
+                    failed.append(vantage)
+            walks.width = min(walks.width + 1, constants.MOST_WALKS)
+            walks.leave()
+            if mostly and len(tree.ingresses) >= (1 - constants.STRAGGLERS) * len(vantages):
+                tracer.tasks.resolve(mostly, None)
+            ended += 1
+            later = constants.LATER_GROWTH[ended % len(constants.LATER_GROWTH)]
+            return constants.WALK_GROWTH if ended <= constants.FIRST_INGRESSES else later
+
+        async def insist(vantage: int) -> None:
+            with suppress(Unsent):
+                await self._walk(tree, tracer.flow(tree, vantage, stage=Stage.SPAN), insist=True)
+
+        async def reach_in_turn(walk: PlannedWalk) -> None:
+            asked[walk.vantage] = await self._ask_first(tree, walk)
+            if walk.after:
+                await walk.after.over
+            if walk.joins and walk in awaited:
+                tasks.after(tracer.prober.sleep(PATIENCE_S), tasks.resolve, walk.over, None)
+            await reach(walk.vantage)
+            tasks.resolve(walk.over, None)
+
+        if tree.last and not tree.ingresses:
+            plan = plan_walks(tracer.graph, tree.last, waiting[::-1])
+            awaited = {walk.after for walk in plan}
+            for walk in plan:
+                group.start(reach_in_turn(walk))
+        else:
+            _fan_out(group, waiting, reach, 1 + len(tree.ingresses))
+        await group.finish()
+        # By now the others have shown where paths may end.
+        await tracer.tasks.gather(map(insist, failed))
+        self._precedents.add(tree)
+        if mostly:
+            tracer.tasks.resolve(mostly, None)
+
+    async def _ask_first(self, tree: Tree, walk: PlannedWalk) -> Flow:
+        await self._walks.enter(tree.destination.rank)
+        flow = self._first_flow(tree, walk.vantage)
+        assert tree.last
+        if (advice := first_probe(self._tracer, tree.last, walk, tree.destination.doubt)).hop:
+            flow.recalled = True
+            with suppress(Unsent):
+                await self._tracer.ask(flow, advice.hop, advice.footprint, "span")
+            flow.recalled = False
+        self._walks.leave()
+        return flow
+
+    def _first_flow(self, tree: Tree, vantage: int) -> Flow:
+        flow = self._tracer.flow(tree, vantage, roam=False, stage=Stage.SPAN)
+        flow.number = zlib.crc32(flow.target, vantage) & MAX_FLOW  # so that maps compare
+        return flow
+
+    async def _reach(self, tree: Tree, first: Flow) -> bool:
+        """False if it is worth one more try. Raises Unsent."""
+        tracer, vantage = self._tracer, first.vantage
+        if await self._walk(tree, first):
+            return True
+        others = [
+            tracer.flow(tree, vantage, stage=Stage.SPAN) for _ in range(constants.FLOW_TRIES - 1)
+        ]
+
+        async def retry(flow: Flow) -> bool | None:
+            with suppress(Unsent):
+                return await self._walk(tree, flow)
+            return None
+
+        if any(verdicts := await tracer.tasks.gather(map(retry, others))):
+            return True
+        if None in verdicts:
+            raise Unsent
+        if any(router_of(each) for flow in (first, *others) for each in flow.results.values()):
+            return False
+        self.blind.add((tree.prefix, vantage))
+        return True
+
+    async def _walk(self, tree: Tree, flow: Flow, *, insist: bool = False) -> bool:
+        start = self._tracer.graph.vantages[flow.vantage]
+        if await Walk(self._tracer, tree, flow, "span").run(start, 0, insist=insist) is None:
+            return False
+        tree.ingresses[start] = [(flow.vantage, 0)]
+        tree.revisions += 1
+        return True
+
+
+def _fan_out(
+    group: Group, waiting: list[int], reach: Callable[[int], Work[int]], count: int
+) -> None:
+    """As a closure that calls itself, this would be a cycle and keep the tree for good."""
+
+    async def lead(vantage: int) -> None:
+        _fan_out(group, waiting, reach, await reach(vantage))
+
+    for _ in range(min(count, len(waiting))):
+        group.start(lead(waiting.pop()))
