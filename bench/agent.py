@@ -38,7 +38,7 @@ from hopfleet.packets.probes import build
 from hopfleet.packets.replies import parse
 from hopfleet.relay.relay import Relay
 from hopfleet.relay.trunks import Trunks
-from hopfleet.shard.lessor import Lessor
+from hopfleet.shard.lease_issuer import LeaseIssuer
 
 SOURCE, TARGET, ROUTER = (addresses.parse(f"2001:db8:{n}::1") for n in "af1")
 WARM_UP_S, MEASURE_S, TICK_S, SAVE_S = 15.0, 10.0, 0.02, 0.6
@@ -71,11 +71,14 @@ def answer(gateway):
 
 async def serve_shard(home, address, job, rate, begin):
     """Lease as a calendar would: within the tick that follows an agent's notice."""
-    lessor, server = Lessor(job, 1, 1, monotonic()), Server(TlsNetwork(coordinator_file(home)))
+    lease_issuer, server = (
+        LeaseIssuer(job, 1, 1, monotonic()),
+        Server(TlsNetwork(coordinator_file(home))),
+    )
     leased_at, waits, outcomes, ids = {}, [], Counter(), itertools.count()
 
     def receive(ask, send):
-        for result in lessor.receive(ask, send, now := monotonic())[1]:
+        for result in lease_issuer.receive(ask, send, now := monotonic())[1]:
             if (at := leased_at.pop(result.id, 0)) > begin:
                 waits.extend([now - at] * (result.outcome is not Outcome.NOT_SENT))
                 outcomes[result.outcome] += 1
@@ -85,20 +88,20 @@ async def serve_shard(home, address, job, rate, begin):
     saved_at = ticked_at = monotonic()
     gathered_at = None
     while (now := monotonic()) < begin + MEASURE_S + 1:
-        outcomes[-1] += len(lessor.expire(now)) * (now > begin)
-        if len(lessor.alive) == len(job.vantages):
+        outcomes[-1] += len(lease_issuer.expire(now)) * (now > begin)
+        if len(lease_issuer.alive) == len(job.vantages):
             gathered_at = gathered_at or now
             count = int(rate * min(now - ticked_at, 2 * TICK_S) + random.random())
-            for vantage in random.choices(lessor.alive, k=count):
-                slot = now + lessor.notice_s(vantage) + random.random() * TICK_S
+            for vantage in random.choices(lease_issuer.alive, k=count):
+                slot = now + lease_issuer.notice_s(vantage) + random.random() * TICK_S
                 target = TARGET[:12] + (id := next(ids)).to_bytes(4)
-                lessor.lease(vantage, Probe(id, Method.UDP, target, 0, 5, slot, 1.0))
+                lease_issuer.lease(vantage, Probe(id, Method.UDP, target, 0, 5, slot, 1.0))
                 leased_at[id] = now
-        lessor.dispatch(monotonic())
+        lease_issuer.dispatch(monotonic())
         trunks.flush()
         if now > saved_at + SAVE_S:
-            lessor.cut()
-            lessor.mark_saved()
+            lease_issuer.cut()
+            lease_issuer.mark_saved()
             saved_at = now
         await asyncio.sleep((ticked_at := now) + TICK_S - monotonic())
     (home / f"{os.getpid()}.json").write_text(json.dumps([waits, outcomes, gathered_at]))

@@ -1,4 +1,4 @@
-"""How long three guarded etcd members take to start, rejoin and hand over a tenure.
+"""How long three guarded etcd members take to start, rejoin and hand over a role lease.
 
 python -m bench.etcd_failover
 """
@@ -14,7 +14,7 @@ from pathlib import Path
 from time import monotonic
 
 from hopfleet.control.etcd import EtcdStore
-from hopfleet.control.tenure import claim, wait_for_vacancy
+from hopfleet.control.role_lease import claim, wait_for_vacancy
 from hopfleet.net import etcd_file
 from tests.support.etcd import Cluster, etcd_pid, eventually
 

@@ -22,7 +22,7 @@ from pathlib import Path
 import numpy as np
 
 from bench.timed_fleet import take_times
-from hopfleet.control.tenure import TERM_S
+from hopfleet.control.role_lease import TERM_S
 from hopfleet.lab.demo import take_second_place
 from hopfleet.lab.emulator import SIZES, generate
 from hopfleet.lab.emulator.cluster import Emulator

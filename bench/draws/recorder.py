@@ -7,7 +7,7 @@ import numpy as np
 
 from bench.anatomy.recorder import wrap
 from hopfleet.budget.calendar import Calendar
-from hopfleet.budget.pricing.outlook import Outlook
+from hopfleet.budget.pricing.responder_estimate import ResponderEstimate
 from hopfleet.core.addresses import text
 from hopfleet.lab.emulator.routers import ECHO, Routers
 
@@ -25,9 +25,9 @@ class Recorder:
             self._accounts = calendar.routers
             return book(calendar, *args)
 
-        @wrap(Outlook, "chances")
-        def _(chances, outlook, request):
-            flow, claim = request.flow, chances(outlook, request)
+        @wrap(ResponderEstimate, "chances")
+        def _(chances, responder_estimate, request):
+            flow, claim = request.flow, chances(responder_estimate, request)
             if len(self._claims) > KEPT_CLAIMS:
                 self._claims, self._older = {}, self._claims
             key = flow.vantage, flow.target, request.hop_limit

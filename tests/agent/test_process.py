@@ -26,7 +26,7 @@ from hopfleet.net import Client, Role, Server
 from hopfleet.relay.calls import LINE, Parcel
 from hopfleet.relay.relay import Relay
 from hopfleet.relay.trunks import Trunks
-from hopfleet.shard.lessor import OVERDUE_S, Lessor
+from hopfleet.shard.lease_issuer import OVERDUE_S, LeaseIssuer
 from tests.support.network import Switch
 
 SOURCE, TARGET = addresses.parse("2001:db8:a::1"), addresses.parse("2001:db8:f::1")
@@ -57,17 +57,17 @@ class Fleet:
         return await server.listen(f"{host}:1")
 
     async def shard(self, host, round, epoch, port=1):
-        lessor = self.lessor = Lessor(self.job, round, epoch, monotonic())
+        lease_issuer = self.lease_issuer = LeaseIssuer(self.job, round, epoch, monotonic())
         results = self.results = []
 
         def receive(ask, send):
             self.askers.add(ask.vantage)
-            results.extend(lessor.receive(ask, send, monotonic())[1])
+            results.extend(lease_issuer.receive(ask, send, monotonic())[1])
 
         async def tick():
             while True:
-                lessor.expire(monotonic())
-                lessor.dispatch(monotonic())
+                lease_issuer.expire(monotonic())
+                lease_issuer.dispatch(monotonic())
                 trunks.flush()
                 await asyncio.sleep(0.02)
 
@@ -83,15 +83,15 @@ class Fleet:
     async def probe(self, hop_limit):
         while hop_limit not in self.sent():  # a loaded machine may miss a slot
             now = monotonic()
-            self.lessor.lease(
+            self.lease_issuer.lease(
                 0, Probe(int(now * 1e6), Method.UDP, TARGET, 0, hop_limit, now + 0.1, 0)
             )
             await asyncio.sleep(0.3)
 
     async def save(self):
-        self.lessor.cut()
-        self.lessor.mark_saved()
-        while self.lessor.unsaved_acks:
+        self.lease_issuer.cut()
+        self.lease_issuer.mark_saved()
+        while self.lease_issuer.unsaved_acks:
             await asyncio.sleep(0.01)
 
 
@@ -202,7 +202,7 @@ def test_a_distant_agent_takes_the_relay_beside_its_shard(host, monkeypatch):
             fleet.directory = Directory(1, fleet.directory.shards, hosts={0: worker})
         network = fleet.switch.network("oslo", Role.AGENT)
         agent = asyncio.create_task(run_agent(vantage, coordinators, network))
-        while not fleet.lessor.alive:
+        while not fleet.lease_issuer.alive:
             await asyncio.sleep(0.05)
         assert fleet.carrier == host
         agent.cancel()
@@ -272,11 +272,11 @@ def test_an_agent_that_was_started_twice_still_gets_its_leases():
         twins = [asyncio.create_task(run_agent(vantage, coordinators, each)) for each in networks]
         await fleet.probe(1)
         await asyncio.sleep(2)
-        before = fleet.lessor.counters.copy()
+        before = fleet.lease_issuer.counters.copy()
         for hop in range(2, 20):
             await fleet.probe(hop)
         await asyncio.sleep(OVERDUE_S + 1)
-        lost = fleet.lessor.counters - before
+        lost = fleet.lease_issuer.counters - before
         assert (lost["leases_restarted"], lost["leases_overdue"]) == (0, 0)
         assert lost["asks_from_twins"]
         for twin in twins:

@@ -6,7 +6,7 @@ import pytest
 
 from hopfleet.budget.pricing.gateways import Gateways
 from hopfleet.budget.pricing.gauges import Gauges
-from hopfleet.budget.pricing.outlook import Outlook
+from hopfleet.budget.pricing.responder_estimate import ResponderEstimate
 from hopfleet.core.probes import Method, Outcome, Result
 from hopfleet.lab.emulator import routers
 from hopfleet.lab.emulator.drawing import Drawing
@@ -74,6 +74,8 @@ def test_the_only_answer_from_an_origin_is_charged_too():
     target = bytes(job.targets.address[0])
     answer = Result(0, Method.UDP, target, 0, 9, Outcome.UNREACHABLE, target)
     gateways = Gateways(
-        Mock(**{"tasks.spawn": lambda sample: sample.close()}), Outlook(job, Gauges(3)), job.targets
+        Mock(**{"tasks.spawn": lambda sample: sample.close()}),
+        ResponderEstimate(job, Gauges(3)),
+        job.targets,
     )
     assert gateways.behind(Flow(0, Method.UDP, target, 0, 0), answer)

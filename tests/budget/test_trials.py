@@ -7,8 +7,8 @@ import pytest
 
 from hopfleet.aliases.hosts import Standing
 from hopfleet.budget.pricing.gauges import Gauges
-from hopfleet.budget.pricing.outlook import Outlook
 from hopfleet.budget.pricing.requests import Request
+from hopfleet.budget.pricing.responder_estimate import ResponderEstimate
 from hopfleet.budget.pricing.shadows import LEAST_SHARE
 from hopfleet.core.bookings import shadow
 from hopfleet.core.job import Budget, Router
@@ -28,20 +28,22 @@ class Fleet(Counter):
     def __init__(self):
         super().__init__(JOB, heard=())
         self.calendar.credit(dict.fromkeys(ROUTERS, 1_000) | {ROUTERS[-1]: 30_000})
-        self.outlook, self.asked = Outlook(JOB, Gauges(60)), 0
+        self.responder_estimate, self.asked = ResponderEstimate(JOB, Gauges(60)), 0
 
     def request(self, vantage, prefix, footprint, like=("step",)):
         request, target = Request(), bytes(JOB.targets.address[prefix])
         request.flow, request.hop_limit = Flow(vantage, Method.UDP, target, 0, prefix), 9
         request.footprint, request.step = tuple(footprint), like[0]
-        request.streams, request.flags = self.outlook.sort(request.flow, 9, footprint, like)
+        request.streams, request.flags = self.responder_estimate.sort(
+            request.flow, 9, footprint, like
+        )
         return request
 
     def ask(self, requests, seconds=3, answer=lambda n: None):
         """Their slots, in order."""
         first, claims = self.asked, []
         for n, each in enumerate(requests, first):
-            chances, flags = self.outlook.chances(each)
+            chances, flags = self.responder_estimate.chances(each)
             claims.append((n, each.flow.vantage, 9, flags, 0, 0.0, 0.0, each.streams, chances))
         self.slots, self.asked = {}, first + len(claims)
         self.book(claims)
@@ -72,7 +74,7 @@ def test_prefixes_that_a_router_has_refused_are_asked_again_at_its_pace():
     wave = [fleet.request(n % 30, n % 30, [(ROUTERS[n % 30], 0.9)]) for n in range(60)]
     for flow in [each.flow for each in wave]:
         probe = 0, Method.UDP, flow.target, 0, 9, Outcome.UNREACHABLE, ROUTERS[99]
-        fleet.outlook.take_refusal(flow, Result(*probe, quoted_hop_limit=1))
+        fleet.responder_estimate.take_refusal(flow, Result(*probe, quoted_hop_limit=1))
     slots = fleet.ask(wave)
     assert len(slots) == 60 and most_excess(slots, 50) < 3
 
@@ -81,14 +83,14 @@ def test_a_planner_that_asks_again_where_it_was_surprised_pays_there():
     fleet = Fleet().earn_speed()
     wave = [fleet.request(n % 30, n % 30, [(ROUTERS[n % 30], 0.9)]) for n in range(60)]
     for each in wave:
-        fleet.outlook.take_reply(each, ROUTERS[99])
+        fleet.responder_estimate.take_reply(each, ROUTERS[99])
     slots = fleet.ask(wave)
     assert len(slots) == 60 and most_excess(slots, 85) < 3
 
 
 def test_many_trees_may_be_wrong_about_the_silence_after_one_router():
     fleet = Fleet().earn_speed()
-    fleet.outlook.origin = lambda flow: flow.target[:8]
+    fleet.responder_estimate.origin = lambda flow: flow.target[:8]
     silent = [(n % 60, n % 97, [(None, 0.9)]) for n in range(3_000)]
     fleet.ask([fleet.request(*each, ("step", ROUTERS[each[1]])) for each in silent], 8)
     slots = fleet.ask(fleet.request(*each, (each[0] % 3, ROUTERS[200])) for each in silent[:60])

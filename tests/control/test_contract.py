@@ -6,8 +6,8 @@ from contextlib import asynccontextmanager
 import pytest
 
 from hopfleet.control.embedded import EmbeddedStore, serve
+from hopfleet.control.role_lease import RoleLeaseLost, claim, holders, wait_for_vacancy
 from hopfleet.control.store import MAX_SWAP_BYTES, MAX_SWAP_KEYS
-from hopfleet.control.tenure import TenureLost, claim, holders, wait_for_vacancy
 from hopfleet.net import Refused, TlsNetwork, coordinator_file, free_addresses
 from hopfleet.net.authority import make_credentials
 from tests.support.etcd import Cluster, eventually, needs_etcd
@@ -117,6 +117,6 @@ async def test_a_successor_fences_the_former_holder(store):
     assert asyncio.get_running_loop().time() > first.authority_until
     assert (first.epoch, second.epoch) == (1, 2)
     assert (await holders(store))["role"].payload == "there"
-    with pytest.raises(TenureLost):
+    with pytest.raises(RoleLeaseLost):
         await first.swap({}, {"fenced": b"late"})
     assert await store.get("fenced") == b"first"

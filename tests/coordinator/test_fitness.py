@@ -10,7 +10,7 @@ from hopfleet.coordinator.config import read_config
 from hopfleet.coordinator.detours import Junction
 from hopfleet.coordinator.replicas.fitness import Fitness, Lag
 from tests.coordinator.test_config import EXAMPLE
-from tests.coordinator.test_mandate import Control
+from tests.coordinator.test_lease_renewal import Control
 from tests.support.simulated_loop import simulate
 
 

@@ -7,7 +7,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from hopfleet.control.tenure import ERA_KEY, claim, holder_key, wait_for_vacancy
+from hopfleet.control.role_lease import ERA_KEY, claim, holder_key, wait_for_vacancy
 from hopfleet.coordinator.machines import FIRST_REST_S, Machine, Speedometer, shares
 from hopfleet.coordinator.proxy import ProxiedStore, mount_proxy
 from hopfleet.coordinator.replicas.placement import REPLICAS, Host, misplaced, preferences
@@ -15,7 +15,7 @@ from hopfleet.coordinator.state import KEEPER, KEEPERS, LEADER, STATE_KEY, Duty
 from hopfleet.net import Client, Denied, Role, Server
 from hopfleet.store.marks import JOB, MAP, Log, Marks, Segment, Term
 from hopfleet.store.protocol import APPEND, MERGE, Record
-from tests.coordinator.test_mandate import Control
+from tests.coordinator.test_lease_renewal import Control
 from tests.support.network import Switch
 from tests.support.simulated_loop import simulate
 
@@ -81,12 +81,12 @@ def test_a_worker_holds_a_role_through_any_replica_and_can_neither_lead_nor_give
             mount_proxy(server := Server(switch.network(name)), control, lambda: True)
             await server.listen(f"{name}:1")
         store = ProxiedStore(switch.network("x", Role.WORKER), ["a:1", "b:1"])
-        tenure = await claim(store, await wait_for_vacancy(store, KEEPER))
-        keeping = asyncio.create_task(tenure.keep())
+        role_lease = await claim(store, await wait_for_vacancy(store, KEEPER))
+        keeping = asyncio.create_task(role_lease.keep())
         switch.cut("x", "a")
         for _ in range(100):
             await asyncio.sleep(0.1)
-            assert tenure.authority_until > asyncio.get_running_loop().time() + 3
+            assert role_lease.authority_until > asyncio.get_running_loop().time() + 3
         for key in holder_key(LEADER), STATE_KEY, ERA_KEY:
             with pytest.raises(Denied):
                 await store.swap({}, {key: b"{}"})

@@ -7,7 +7,7 @@ from dataclasses import replace
 import msgspec
 import pytest
 
-from hopfleet.control.tenure import ERA_KEY
+from hopfleet.control.role_lease import ERA_KEY
 from hopfleet.coordinator.config import read_config
 from hopfleet.coordinator.inputs.forecast import PROBES_PER_TARGET, forecast
 from hopfleet.coordinator.inputs.loading import revised

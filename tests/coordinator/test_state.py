@@ -6,7 +6,7 @@ import msgspec
 
 from hopfleet.control import embedded
 from hopfleet.control.membership import sole_change
-from hopfleet.control.tenure import claim, wait_for_vacancy
+from hopfleet.control.role_lease import claim, wait_for_vacancy
 from hopfleet.coordinator.state import KEEPER, Duty, Seat, read_seats, succession
 from tests.support.network import Switch
 from tests.support.simulated_loop import simulate

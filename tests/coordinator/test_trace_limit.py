@@ -13,7 +13,7 @@ from hopfleet.net import Unavailable
 def test_a_trace_past_the_limit_may_be_tried_again():
     results = SimpleNamespace(done=False, value=[])
     shard = SimpleNamespace(
-        mandate=SimpleNamespace(state=SimpleNamespace(paused=False, unchecked=False)),
+        lease_renewal=SimpleNamespace(state=SimpleNamespace(paused=False, unchecked=False)),
         planner=SimpleNamespace(trace=lambda *_: results),
         _traces=0,
     )

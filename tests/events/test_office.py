@@ -6,7 +6,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from hopfleet.control.tenure import Holder, holder_key
+from hopfleet.control.role_lease import Holder, holder_key
 from hopfleet.coordinator import calls
 from hopfleet.coordinator.calls import Observed, Office
 from hopfleet.coordinator.detours import Junction, Route

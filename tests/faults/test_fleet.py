@@ -134,7 +134,7 @@ def make_fleet(tmp_path):
 @pytest.mark.parametrize("control", ["embedded", pytest.param("etcd", marks=needs_etcd)])
 @pytest.mark.longest
 def test_the_promises_hold_under_every_kind_of_fault(make_fleet, monkeypatch, control):
-    monkeypatch.setattr(injector, "PAUSE_S", (5, 5))  # longer than a tenure
+    monkeypatch.setattr(injector, "PAUSE_S", (5, 5))  # longer than a role lease
     fleet, options = make_fleet(tiny()), (f"--control={control}", "--shards=2")
 
     with fleet.running(*options) as process:  # and then the whole fleet is killed

@@ -13,7 +13,7 @@ import psutil
 import pytest
 
 from hopfleet.client import Client
-from hopfleet.control.tenure import TERM_S
+from hopfleet.control.role_lease import TERM_S
 from hopfleet.core import addresses
 from hopfleet.core.errors import HopfleetError
 from tests.support.deployment import CONFIG, Deployment

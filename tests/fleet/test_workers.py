@@ -12,7 +12,7 @@ from pathlib import Path
 import psutil
 import pytest
 
-from hopfleet.control.tenure import TERM_S
+from hopfleet.control.role_lease import TERM_S
 from hopfleet.coordinator import calls
 from hopfleet.coordinator.processes import kill
 from hopfleet.coordinator.state import KEEPERS, PAIRED_FROM

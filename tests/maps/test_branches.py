@@ -1,4 +1,4 @@
-"""Prefix 0 is where the branches are measured, and prefix 1 has only its spine."""
+"""Prefix 0 is where the branches are measured, and prefix 1 has only its reference path."""
 
 import msgspec
 import pytest
@@ -19,7 +19,7 @@ def sketch():
 
 
 def measure(sketch, prefix, *paths, vantage=0):
-    """The first flow is the spine."""
+    """The first flow is the reference path."""
     sketch.route(vantage, prefix, paths[0])
     for flow, path in enumerate(paths[1:], 1):
         sketch.probe(vantage, prefix, path, flow=flow)
@@ -52,7 +52,7 @@ def test_parallel_links_serve_every_path_between_their_routers(sketch, tmp_path)
     assert path_of(sketch.build(tmp_path), 1, 1) == "11 2 31|30|32 5"
 
 
-def test_a_spine_gives_up_an_address_that_is_another_links(sketch, tmp_path):
+def test_a_reference_path_gives_up_an_address_that_is_another_links(sketch, tmp_path):
     measure(sketch, 0, [1, 2, 30, 4])
     measure(sketch, 2, [11, 31, 4])
     one_router(sketch, 30, 31)
@@ -150,7 +150,7 @@ def test_a_branch_goes_on_as_its_own_tree_does(sketch, tmp_path):
     assert path_of(sketch.build(tmp_path), 1, 1) == "11 2 3|4 50|8 6|9 70|71"
 
 
-def test_a_branch_stays_open_if_other_trees_only_touch_the_spine(sketch, tmp_path):
+def test_a_branch_stays_open_if_other_trees_only_touch_the_reference_path(sketch, tmp_path):
     measure(sketch, 0, [1, 2, 3, 50, 6], [1, 2, 4, 51, 6])
     infer(sketch, 1, [11, 2, 3, 50, 8, 9])
     sketch.link([51, 8])
@@ -187,7 +187,7 @@ def test_nor_does_one_that_a_per_packet_balancer_leads_to_as_well(sketch, tmp_pa
     assert path_of(sketch.build(tmp_path), 0, 1) == "1! 2! 5! 6!"
 
 
-def test_a_silence_stays_at_the_spines_hop_behind_a_longer_branch(sketch, tmp_path):
+def test_a_silence_stays_at_the_reference_paths_hop_behind_a_longer_branch(sketch, tmp_path):
     measure(sketch, 0, [1, 2, 50, 6, None, 7], [1, 2, 4, 51, 6, None, 7])
     infer(sketch, 1, [11, 2, 50, 6, None, 7])
     assert path_of(sketch.build(tmp_path), 1, 1) == "11 2 50|4 6|51 * 7"
@@ -202,14 +202,14 @@ def test_a_silence_is_in_doubt_if_the_tree_was_seen_only_on_another_way(sketch, 
     assert path_of(sketch.build(tmp_path / "both"), 1, 1) == "11 2 3|8 4 * 6"
 
 
-def test_an_inferred_spine_gives_way_to_a_measured_one(sketch, tmp_path):
+def test_an_inferred_reference_path_gives_way_to_a_measured_one(sketch, tmp_path):
     infer(sketch, 1, [11, 2, 3, 4, 50, 6])
     sketch.probe(2, 1, [21, 2, 8, 51, 6])
     sketch.link([21, 2, 8, 51, 6])
     assert path_of(sketch.build(tmp_path), 1, 1) == "11 2 8 51 6"
 
 
-def test_a_spine_that_stops_short_goes_on_by_its_routers_step(sketch, tmp_path):
+def test_a_reference_path_that_stops_short_goes_on_by_its_routers_step(sketch, tmp_path):
     measure(sketch, 0, [1, 2, 50, 6, 7])
     sketch.link([11, 51, 6])
     sketch.join(0, 1, [11, 51])
@@ -254,8 +254,8 @@ def test_all_branches_are_listed_after_a_silence(sketch, tmp_path):
     "replied", [True, pytest.param(False, marks=known_issue("a tree with few flows"))]
 )
 def test_two_branches_in_a_row_make_the_flow_with_the_least_silence(sketch, tmp_path, replied):
-    spine = [1, 2, 3, 4, None, None, 5, None, 8]
-    measure(sketch, 0, spine, [1, 2, 20, 21, 22, 3, None, 5, None, 8])
+    reference_path = [1, 2, 3, 4, None, None, 5, None, 8]
+    measure(sketch, 0, reference_path, [1, 2, 20, 21, 22, 3, None, 5, None, 8])
     sketch.join(0, 1, [11, 2])
     if replied:
         sketch.hop(1, 0, 3, 3)
@@ -296,7 +296,7 @@ def test_a_balancer_leaves_out_the_links_that_it_has_no_room_for(sketch, tmp_pat
     assert listed == [set(map(ip, [*wide[:8], *other])), set(map(ip, wide))]
 
 
-def test_steps_that_go_round_leave_the_spine_alone(sketch, tmp_path):
+def test_steps_that_go_round_leave_the_reference_path_alone(sketch, tmp_path):
     measure(sketch, 0, [1, 2, 3, 4])
     sketch.probe(2, 0, [21, 3, 8, 2], flow=1)
     sketch.link([21, 3, 8, 2])

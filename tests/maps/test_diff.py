@@ -59,7 +59,7 @@ def test_a_link_that_lacks_repeats_hides_no_reroute(compare):
     assert compare(old, new).pairs_rerouted == 1
 
 
-def test_spines_on_two_sides_of_a_diamond_that_both_maps_list_are_one_path(compare):
+def test_reference_paths_on_two_sides_of_a_diamond_that_both_maps_list_are_one_path(compare):
     near, far = [3], ["2001:db8:bbbb::4", 5]
     old, new = Sketch(), Sketch()
     for sketch, taken, other in (old, near, far), (new, far, near):

@@ -149,11 +149,12 @@ def test_a_tails_silence_is_in_doubt_if_the_base_has_its_routers_further_away(sk
 def test_a_loop_places_no_silence_if_its_first_turn_may_be_nearer(
     tmp_path, looping, toward, hop, shown
 ):
-    """Router 4 at hop 3 shows a spine that is two hops too long, which is one turn of the loop."""
-    sketch, spine = Sketch(), [1, 2, 30, 31, 4, None, 6]
-    sketch.join(0, 0, spine[:2])
-    sketch.onward(0, spine[1:])
-    sketch.link(spine)
+    """Router 4 at hop 3 shows a reference path that is two hops too long, which is one turn of the
+    loop."""
+    sketch, reference_path = Sketch(), [1, 2, 30, 31, 4, None, 6]
+    sketch.join(0, 0, reference_path[:2])
+    sketch.onward(0, reference_path[1:])
+    sketch.link(reference_path)
     sketch.add("trees", 0, None)
     for member in 0, 1:
         sketch.add("members", member, 0)

@@ -122,7 +122,7 @@ def test_a_tree_does_not_end_before_a_last_hop_that_its_flows_went_on_to(sketch,
     assert path_of(sketch.build(tmp_path), 1, 0) == "11 2 3 4"
 
 
-def test_an_inferred_spine_does_not_come_back_to_a_router(sketch, tmp_path):
+def test_an_inferred_reference_path_does_not_come_back_to_a_router(sketch, tmp_path):
     infer(sketch, 1, [11, 50, 5, 51, 6])
     sketch.link([50, 6])
     assert path_of(sketch.build(tmp_path / "inferred"), 1, 1) == "11 50 6"

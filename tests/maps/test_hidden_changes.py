@@ -122,7 +122,7 @@ def test_a_silence_that_ends_at_a_new_interface_of_one_router_is_a_change(tmp_pa
     assert path_history(maps, "v0", prefix(0)).versions[0].change == change
 
 
-def test_a_flow_that_moves_to_a_new_branch_is_rerouted_though_the_spine_stays(tmp_path):
+def test_a_flow_that_moves_to_a_new_branch_is_rerouted_though_the_reference_path_stays(tmp_path):
     old, new = traced([1, 2, 3, 8, 9]), traced([1, 2, 3, 8, 9])
     for sketch, branch in (old, 4), (new, 5):
         sketch.probe(0, 0, [1, 2, branch, 8], flow=1)

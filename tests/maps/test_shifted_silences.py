@@ -15,10 +15,10 @@ SHORT, LONG = [2, 3, None, 6, 7], [2, 20, 3, None, 6, 7]
 EARLY, LATE = "11 2 3|20 * 6 7|6", "11 2 20|3 3 * 6|7 7"
 
 
-def forked(spine, branch):
+def forked(reference_path, branch):
     """Vantage 1 has only joined the tree. Prefix 1 is a member."""
     sketch = Sketch()
-    measure(sketch, 0, [1, *spine], [1, *branch])
+    measure(sketch, 0, [1, *reference_path], [1, *branch])
     sketch.add("members", 1, 0)
     sketch.join(0, 1, [11, 2])
     return sketch
@@ -49,7 +49,7 @@ def test_a_probe_that_may_have_been_past_the_end_places_no_silence(tmp_path):
 
 
 def test_a_silence_that_only_a_shortcut_puts_there_is_unknown(tmp_path):
-    """If that branch were false, the spine would still give it two right neighbours."""
+    """If that branch were false, the reference path would still give it two right neighbours."""
     assert path_of(forked(LONG, SHORT).build(tmp_path), 1, 1) == EARLY.replace("*", "?")
 
 

@@ -14,7 +14,7 @@ import pytest
 from msgspec import inspect
 
 import hopfleet
-from hopfleet.control.tenure import Holder
+from hopfleet.control.role_lease import Holder
 from hopfleet.coordinator.state import Seat, State
 from hopfleet.net import Method
 

@@ -17,7 +17,8 @@ def links(graph, chain, start=None):
 
 
 def checked(inferred, true, other, vantages, heat=0.0):
-    """`other` is a way that other trees take. Returns the hops asked, and the spine from "a"."""
+    """`other` is a way that other trees take. Returns the hops asked, and the reference path from
+    "a"."""
     prober, tracer, tree = bench(lambda flow: f"v{flow.vantage} {true}", "z")
     graph = tracer.graph
     tracer.far_sighted.update(range(VANTAGES))
@@ -33,8 +34,10 @@ def checked(inferred, true, other, vantages, heat=0.0):
         interface.node.price += heat
     prober.heat = lambda _: (heat / 30) ** 0.5
     prober.run(check_steps(tracer, tree))
-    spine = list(tree.spine(graph.interface(address("a")).node))[:-1]
-    names = ["* " * len(k.between) + k.links[0].far.address[8:].decode().strip() for k in spine]
+    reference_path = list(tree.reference_path(graph.interface(address("a")).node))[:-1]
+    names = [
+        "* " * len(k.between) + k.links[0].far.address[8:].decode().strip() for k in reference_path
+    ]
     return [result.hop_limit for _, result in prober.sent], " ".join(names)
 
 

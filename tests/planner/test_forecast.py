@@ -20,12 +20,15 @@ class Experience(NamedGraph):
                 for earlier, arc, taken in zip(arcs, arcs[1:], arcs[2:], strict=False):
                     self.stretches.learn(taken, arc, earlier)
 
-    def outlook(self, chain):
+    def responder_estimate(self, chain):
         *_, earlier, arc = None, *(link.arc for link in self.chain(chain))
-        return self.stretches.outlook(arc.far, arc, earlier)
+        return self.stretches.responder_estimate(arc.far, arc, earlier)
 
     def chances(self, chain):
-        return {name_of(arc.far): chance for arc, chance in self.outlook(chain).chances.items()}
+        return {
+            name_of(arc.far): chance
+            for arc, chance in self.responder_estimate(chain).chances.items()
+        }
 
     def look_ahead(self, tree, **options):
         start = Step(self["v"].node, 0, None, None)
@@ -58,10 +61,19 @@ def test_a_new_way_in_counts_ways_and_not_trees():
 
 
 def test_the_unseen_keeps_a_share_that_falls_with_experience():
-    outlooks = [Experience({"a b c": times}).outlook("a b") for times in (1, 10, 100)]
-    assert outlooks[0].novelty > outlooks[1].novelty > outlooks[2].novelty > 0
-    for outlook in outlooks:
-        assert sum(outlook.chances.values()) + outlook.novelty == pytest.approx(1)
+    responder_estimates = [
+        Experience({"a b c": times}).responder_estimate("a b") for times in (1, 10, 100)
+    ]
+    assert (
+        responder_estimates[0].novelty
+        > responder_estimates[1].novelty
+        > responder_estimates[2].novelty
+        > 0
+    )
+    for responder_estimate in responder_estimates:
+        assert sum(
+            responder_estimate.chances.values()
+        ) + responder_estimate.novelty == pytest.approx(1)
 
 
 def test_a_link_that_another_shard_found_gets_a_chance():

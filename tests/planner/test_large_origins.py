@@ -15,7 +15,9 @@ def test_a_reviews_silences_are_charged_past_each_last_hop(tmp_path, monkeypatch
 
     def count(self, request, now, is_new):
         if request.flags & SEEKING and request.wait_s > 5:
-            placed[self._outlook.last_before(request.flow, request.hop_limit) is not None] += 1
+            placed[
+                self._responder_estimate.last_before(request.flow, request.hop_limit) is not None
+            ] += 1
         return tell_silence(self, request, now, is_new)
 
     monkeypatch.setattr(Witness, "_tell_silence", count)

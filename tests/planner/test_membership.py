@@ -12,7 +12,7 @@ from hopfleet.planner.last_hops import End
 from hopfleet.planner.model.tree import Destination, Evidence, Tree
 from hopfleet.planner.paths.membership import Comparison, Part, Table
 from hopfleet.planner.paths.membership.contrast import MISSED, flows_to_meet
-from hopfleet.planner.paths.steps.grafting import Border
+from hopfleet.planner.paths.steps.attaching import Border
 from hopfleet.planner.paths.steps.search import Search
 from hopfleet.planner.paths.steps.spanning import Spanning
 from hopfleet.planner.paths.tracing.tracer import Tracer
@@ -168,8 +168,10 @@ def test_a_wrong_guess_of_a_walk_is_mended():
     assert prober.run(comparison.strangers({1: End(Ending.DARK, address("z"), 6, 0)})) == {}
     prober.run(comparison.close())
     tree.refresh()
-    spine = [arc.links[0].far.address for arc in tree.spine(tracer.graph.vantages[0].node)]
-    assert spine[1:-1] == [*map(address, ["a", "x", "y", "in", "z"])]
+    reference_path = [
+        arc.links[0].far.address for arc in tree.reference_path(tracer.graph.vantages[0].node)
+    ]
+    assert reference_path[1:-1] == [*map(address, ["a", "x", "y", "in", "z"])]
 
 
 def test_a_comparison_may_begin_after_a_first_hop_has_left_its_router():

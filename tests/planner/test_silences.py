@@ -11,7 +11,7 @@ USUAL = "v a b * c d e z"
 
 
 def walked(true, in_tree):
-    """The hops that were asked, and the vantage's spine."""
+    """The hops that were asked, and the vantage's reference path."""
     prober, tracer, tree = bench(lambda _: true, "z")
     graph, start = tracer.graph, tracer.graph.vantages[0]
     tracer.far_sighted.update(range(VANTAGES))
@@ -23,8 +23,10 @@ def walked(true, in_tree):
     for link in [*usual[-in_tree:], graph.link(tree.goal, graph.end, ())]:
         tree.add(link, Evidence.BRIDGED)
     prober.run(Walk(tracer, tree, tracer.flow(tree, 0), "span").run(start, 0))
-    spine = list(tree.spine(start.node))[:-1]
-    names = ["* " * len(k.between) + k.links[0].far.address[8:].decode().strip() for k in spine]
+    reference_path = list(tree.reference_path(start.node))[:-1]
+    names = [
+        "* " * len(k.between) + k.links[0].far.address[8:].decode().strip() for k in reference_path
+    ]
     return {result.hop_limit for _, result in prober.sent}, " ".join(names)
 
 

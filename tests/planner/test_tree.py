@@ -8,23 +8,23 @@ from tests.support.graphs import NamedGraph
 from tests.support.instant import address
 
 
-def test_the_spine_takes_the_best_attested_step():
+def test_the_reference_path_takes_the_best_attested_step():
     graph = NamedGraph()
     tree = graph.tree("v a", "b $", "c $")
     [guessed], [measured] = graph.chain("a b"), graph.chain("a c")
     assert tree.add(guessed, Evidence.GUESSED)
-    assert graph.spine(tree) == "a b $"
+    assert graph.reference_path(tree) == "a b $"
     assert tree.add(measured, Evidence.MEASURED)
     assert not tree.add(measured, Evidence.BRIDGED)
-    assert graph.spine(tree) == "a c $"
+    assert graph.reference_path(tree) == "a c $"
 
 
-def test_a_better_step_makes_no_circle_of_the_spine():
+def test_a_better_step_makes_no_circle_of_the_reference_path():
     graph = NamedGraph()
     tree = graph.tree("v a", "b $", "c a")
     tree.add(*graph.chain("a b"), Evidence.GUESSED)
     tree.add(*graph.chain("a c"), Evidence.MEASURED)
-    assert graph.spine(tree) == "a b $"
+    assert graph.reference_path(tree) == "a b $"
 
 
 def test_a_merged_router_has_the_steps_of_both():
@@ -34,7 +34,7 @@ def test_a_merged_router_has_the_steps_of_both():
     graph.alias("h1 h2")
     tree.refresh()
     assert {arc.far for arc in tree.next[graph["h1"].node]} == {graph["x"].node, graph["y"].node}
-    assert graph.spine(tree, "b") in ("h1|h2 x $", "h1|h2 y $")
+    assert graph.reference_path(tree, "b") in ("h1|h2 x $", "h1|h2 y $")
 
 
 def split_hub(*chains):
@@ -44,7 +44,7 @@ def split_hub(*chains):
         graph.chain(chain)
     graph.alias("h1 h2 h3")
     tree = graph.tree("v a h2", "h1 x $")
-    assert graph.spine(tree) == "a h1|h2|h3 x $"
+    assert graph.reference_path(tree) == "a h1|h2|h3 x $"
     graph.alias("h2")
     tree.refresh()
     return graph, tree
@@ -52,12 +52,12 @@ def split_hub(*chains):
 
 def test_an_interface_that_leaves_its_router_goes_on_by_its_own_link():
     graph, tree = split_hub("h2 x", "h2 y")
-    assert (graph.spine(tree), tree.loose) == ("a h2 x $", [])
+    assert (graph.reference_path(tree), tree.loose) == ("a h2 x $", [])
 
 
 def test_an_interface_without_a_link_into_the_tree_is_a_loose_end():
     graph, tree = split_hub("h1 z", "h2 y", "h2 z")
-    assert (graph.spine(tree), tree.loose) == ("a h2", [graph["h2"]])
+    assert (graph.reference_path(tree), tree.loose) == ("a h2", [graph["h2"]])
 
 
 def test_a_router_is_met_at_the_hops_of_its_branches():
@@ -79,7 +79,7 @@ def test_a_tail_borrows_its_bases_steps_only_on_the_way_to_its_ingresses():
     assert tail.onward(graph["b"].node) is None
 
 
-def test_a_branch_may_enter_the_last_network_where_no_spine_does():
+def test_a_branch_may_enter_the_last_network_where_no_reference_path_does():
     graph = Graph(1, ())
     names = {"fork": "2001:db8::1", "a": "2001:db8::2", "b": "2001:db8::3"}
     names |= {name: f"2001:db8:1:{n}::1" for n, name in enumerate(["x", "y", "last"])}

@@ -20,7 +20,7 @@ from hopfleet.shard.shard import SPARE_SHARD_FROM
 from tests.support.lab import tiny
 from tests.support.scripted import Round, Script
 
-GRAFTING = {"agents": 20, "prefixes": 400}  # enough vantages for trees to have bases
+ATTACHING = {"agents": 20, "prefixes": 400}  # enough vantages for trees to have bases
 
 
 def two_rounds(tmp_path, network, later, **settings):
@@ -31,7 +31,7 @@ def two_rounds(tmp_path, network, later, **settings):
 
 @pytest.mark.parametrize("shards", [1, 2, SPARE_SHARD_FROM])
 def test_an_unchanged_network_is_mapped_as_well(tmp_path, shards):
-    network = tiny(1, **GRAFTING)
+    network = tiny(1, **ATTACHING)
     cold, warm = two_rounds(tmp_path, network, network, shards=shards)
     warm.check_promises()
     assert warm.score.links.recall.share > cold.score.links.recall.share - 0.01
@@ -40,7 +40,7 @@ def test_an_unchanged_network_is_mapped_as_well(tmp_path, shards):
 
 @pytest.mark.parametrize("seed", [2, 3])
 def test_paths_follow_a_network_that_has_changed_a_great_deal(tmp_path, seed):
-    network = tiny(seed, changed_routes=1.0, changed_links=0.1, multihomed=1.0, **GRAFTING)
+    network = tiny(seed, changed_routes=1.0, changed_links=0.1, multihomed=1.0, **ATTACHING)
     _, warm = two_rounds(tmp_path, network, evolve(network))
     assert warm.score.load.overruns == warm.score.links.false == 0
     assert warm.score.targets.last_hops.share == 1
@@ -49,7 +49,7 @@ def test_paths_follow_a_network_that_has_changed_a_great_deal(tmp_path, seed):
 
 
 def test_every_link_and_every_hop_of_a_path_answered_in_this_round(tmp_path):
-    network = tiny(4, changed_links=0.2, **GRAFTING)
+    network = tiny(4, changed_links=0.2, **ATTACHING)
     _, warm = two_rounds(tmp_path, network, evolve(network))
     answered = {row["responder"] for row in warm.rows("hops")}
     assert {row[end] for row in warm.rows("links") for end in ("near", "far")} <= answered
@@ -103,7 +103,7 @@ def test_no_path_keeps_a_vanished_link_into_a_loopback(tmp_path):
 
 
 def test_targets_and_vantages_may_be_new(tmp_path):
-    network = tiny(5, **GRAFTING)
+    network = tiny(5, **ATTACHING)
     job = network.job()
     half = Targets(*(column[::2] for column in vars(job.targets).values()))
     part = replace(job, targets=half, vantages=job.vantages[:-3])
@@ -158,7 +158,7 @@ def test_branches_and_aliases_last_through_a_whole_rotation(tmp_path):
 
 
 def test_targets_need_no_origin(tmp_path):
-    network = tiny(1, **GRAFTING)
+    network = tiny(1, **ATTACHING)
     job = network.job(asn=False)
     cold = simulate(network, job, tmp_path / "cold")
     warm = Round(network, job, tmp_path / "warm", previous_map=cold.map_dir).check_promises()
@@ -191,7 +191,7 @@ def test_a_new_way_out_of_a_router_leaves_the_branches_before_it(tmp_path):
 
 
 def test_a_keeper_starts_with_the_identities_and_hosts_of_the_last(tmp_path, monkeypatch):
-    network = tiny(1, **GRAFTING)
+    network = tiny(1, **ATTACHING)
     job = network.job(inventory=False)
     cold = simulate(network, job, tmp_path / "cold")
     monkeypatch.setattr(Map, "findings", None)  # weighing them again takes too long

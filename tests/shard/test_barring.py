@@ -22,7 +22,7 @@ from hopfleet.planner.notebook import Notebook, gather
 from hopfleet.planner.probing import Flow
 from hopfleet.shard.barring import needs_new_plan, without_barred
 from hopfleet.shard.dispatcher import Dispatcher
-from hopfleet.shard.lessor import Lessor
+from hopfleet.shard.lease_issuer import LeaseIssuer
 from hopfleet.shard.shard import Shard
 from tests.support.scripted import Round
 
@@ -161,10 +161,10 @@ def test_a_block_during_the_census_costs_no_other_target_its_paths(tmp_path, at_
 
 def test_packet_too_big_that_waits_for_its_slot_is_withheld_by_a_reload():
     job = DRAWING.network().job()
-    lessor = Lessor(job, 1, 1, 0.0)
-    prober = Dispatcher(job, 0, lessor, Notebook(), 0.0)
-    lessor.is_alive, lessor.notice_s, leased = lambda _: True, lambda _: 0.0, []
-    lessor.lease = lambda _, probe: leased.append(probe.method)
+    lease_issuer = LeaseIssuer(job, 1, 1, 0.0)
+    prober = Dispatcher(job, 0, lease_issuer, Notebook(), 0.0)
+    lease_issuer.is_alive, lease_issuer.notice_s, leased = lambda _: True, lambda _: 0.0, []
+    lease_issuer.lease = lambda _, probe: leased.append(probe.method)
     for method in Method.TOO_BIG, Method.BIG_ECHO, Method.UDP:
         prober.probe(Flow(0, method, bytes(job.targets.address[0]), 0), 64, (), ("alias",))
     claims = prober._claims(0.0)

@@ -5,7 +5,7 @@ import pytest
 from hopfleet.coordinator.rounds.status import flapping
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
-from tests.shard.test_lessor import Bench
+from tests.shard.test_lease_issuer import Bench
 from tests.support.scripted import Round
 
 VANTAGES, LOOP_S = 4, 900
@@ -72,7 +72,7 @@ def test_one_that_dies_only_of_work_gets_it_ever_more_seldom():
     bench.join("v1")
     while bench.now < 300:
         bench.wait(1)
-        if bench.lessor.is_alive(0):
+        if bench.lease_issuer.is_alive(0):
             lives.append(bench.now)
             bench.join("v0")
     assert [round(at, -1) for at in lives[5:]] == [30, 70, 150]

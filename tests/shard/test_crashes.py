@@ -12,7 +12,7 @@ from hopfleet.lab.simulator.faults import Incident, Mishap
 from hopfleet.planner.notebook import to_findings
 from hopfleet.shard import credit
 from hopfleet.shard.crashes import BLOCK_CRASHES, FUTILE_CRASHES, Crashes
-from hopfleet.shard.liaison import REPEATED_ITEMS
+from hopfleet.shard.keeper_client import REPEATED_ITEMS
 from hopfleet.shard.shard import Shard
 from tests.support.scripted import Round
 

@@ -4,8 +4,8 @@ import pytest
 
 from hopfleet.budget.pricing.discovery import DARK_S, DARK_VANTAGES, Discovery
 from hopfleet.budget.pricing.gauges import Gauges
-from hopfleet.budget.pricing.outlook import Outlook
 from hopfleet.budget.pricing.requests import Request
+from hopfleet.budget.pricing.responder_estimate import ResponderEstimate
 from hopfleet.core.bookings import LATE_S
 from hopfleet.core.findings import NO_PREFIX
 from hopfleet.core.probes import Method, Outcome, Result
@@ -14,7 +14,7 @@ from hopfleet.planner.probing import Flow
 from tests.support.known import known_issue
 
 TARGET = bytes([0x20, 1]) + bytes(14)
-OUTLOOK = Outlook(Drawing().sites("core edge").network().job(), Gauges(8))
+RESPONDER_ESTIMATE = ResponderEstimate(Drawing().sites("core edge").network().job(), Gauges(8))
 
 
 def crowd(discovery):
@@ -28,13 +28,13 @@ def crowd(discovery):
 
 def test_an_answer_makes_room_before_the_planner_has_it():
     """Its meaning may take a further probe to that address."""
-    requests = crowd(discovery := Discovery(OUTLOOK))
+    requests = crowd(discovery := Discovery(RESPONDER_ESTIMATE))
     discovery.release(requests[0])
     assert discovery.tick(0.1) == [requests[3]]
 
 
 def test_a_silence_keeps_its_place_until_no_late_error_can_come():
-    requests = crowd(discovery := Discovery(OUTLOOK))
+    requests = crowd(discovery := Discovery(RESPONDER_ESTIMATE))
     for each in requests[:3]:
         each.done, each.value = True, Result(0, Method.UDP, TARGET, 0, 20, Outcome.UNANSWERED)
     assert not discovery.tick(LATE_S - 0.1)
@@ -42,7 +42,7 @@ def test_a_silence_keeps_its_place_until_no_late_error_can_come():
 
 
 def test_repeats_of_a_hop_that_their_flow_has_passed_are_not_held():
-    discovery = Discovery(OUTLOOK)
+    discovery = Discovery(RESPONDER_ESTIMATE)
     flow = crowd(discovery)[0].flow
     discovery.take_hop(flow, 9)
     for hop in 9, 10:
@@ -54,11 +54,11 @@ def test_repeats_of_a_hop_that_their_flow_has_passed_are_not_held():
 def test_a_listed_burst_counts_before_its_router_has_refused_anything():
     drawing = Drawing(rate=1_000, burst=50).sites("core edge")
     job = drawing.set("edge", inventory=True, rate=100, burst=10).network().job()
-    crowd(Discovery(Outlook(job, Gauges(8))))
+    crowd(Discovery(ResponderEstimate(job, Gauges(8))))
 
 
 def test_a_silence_speaks_only_for_its_own_way_and_only_for_a_while():
-    discovery, flow = Discovery(OUTLOOK), Flow(0, Method.UDP, TARGET, 0)
+    discovery, flow = Discovery(RESPONDER_ESTIMATE), Flow(0, Method.UDP, TARGET, 0)
     discovery.take_silence(crowd(discovery)[0])
     for now in 0.0, DARK_S:
         assert not discovery.tick(now)
@@ -69,16 +69,16 @@ def test_a_silence_speaks_only_for_its_own_way_and_only_for_a_while():
 
 @known_issue("A dark address that begins to need neighbour discovery")
 def test_a_silence_frees_no_more_probes_than_a_last_hop_could_refuse_at_once():
-    discovery = Discovery(OUTLOOK)
+    discovery = Discovery(RESPONDER_ESTIMATE)
     discovery.take_silence(first := crowd(discovery)[0])
     later = [Request() for _ in range(20)]
     for request in later:
         request.flow, request.hop_limit, request.flags, request.footprint = first.flow, 21, 0, ()
-    assert sum(not discovery.holds(each) for each in later) < OUTLOOK.usual.burst
+    assert sum(not discovery.holds(each) for each in later) < RESPONDER_ESTIMATE.usual.burst
 
 
 def test_a_late_refusal_costs_a_second_slot_before_any_bunch_has_shown():
-    discovery, flow = Discovery(OUTLOOK), Flow(0, Method.UDP, TARGET, 0)
+    discovery, flow = Discovery(RESPONDER_ESTIMATE), Flow(0, Method.UDP, TARGET, 0)
     for rtt_ms, slots in (80, 0), (3_080, 1):
         refusal = Result(0, Method.UDP, TARGET, 0, 20, Outcome.UNREACHABLE, rtt_ms=rtt_ms)
         assert discovery.take_failure(flow, refusal, prompt_s=1.0) == slots
@@ -86,7 +86,7 @@ def test_a_late_refusal_costs_a_second_slot_before_any_bunch_has_shown():
 
 @pytest.mark.parametrize("prefix", [NO_PREFIX, 0])
 def test_a_few_filtered_vantages_do_not_speak_for_the_others(prefix):
-    discovery, requests = Discovery(OUTLOOK), [Request() for _ in range(24)]
+    discovery, requests = Discovery(RESPONDER_ESTIMATE), [Request() for _ in range(24)]
     edge = Result(0, Method.UDP, TARGET, 0, 5, Outcome.TIME_EXCEEDED, bytes([0x20, 2]) + bytes(14))
     for vantage, request in enumerate(requests):
         request.flow = Flow(vantage, Method.UDP, TARGET, 0, prefix, results={5: edge})
@@ -97,7 +97,7 @@ def test_a_few_filtered_vantages_do_not_speak_for_the_others(prefix):
 
 
 def test_unlisted_addresses_share_their_places_until_a_scout_gets_past_all_routers():
-    discovery, requests = Discovery(OUTLOOK), [Request() for _ in range(9)]
+    discovery, requests = Discovery(RESPONDER_ESTIMATE), [Request() for _ in range(9)]
     for vantage, request in enumerate(requests):
         uplink = bytes([0x20, 2, vantage]) + bytes(13)
         edge = Result(0, Method.UDP, TARGET, 0, 5, Outcome.TIME_EXCEEDED, uplink)
@@ -113,7 +113,7 @@ def test_unlisted_addresses_share_their_places_until_a_scout_gets_past_all_route
 
 
 def test_a_filtered_scouts_silence_speaks_only_for_its_own_vantage():
-    discovery, requests = Discovery(OUTLOOK), [Request() for _ in range(25)]
+    discovery, requests = Discovery(RESPONDER_ESTIMATE), [Request() for _ in range(25)]
     for vantage, request in enumerate(requests):
         uplink = bytes([0x20, 2, vantage]) + bytes(13)
         edge = Result(0, Method.UDP, TARGET, 0, 5, Outcome.TIME_EXCEEDED, uplink)
@@ -130,7 +130,7 @@ def test_a_filtered_scouts_silence_speaks_only_for_its_own_vantage():
 
 @pytest.mark.parametrize("has_wavered", [True, False])
 def test_a_silence_keeps_its_place_though_another_packet_took_a_longer_way(has_wavered):
-    discovery, requests = Discovery(OUTLOOK), [Request() for _ in range(4)]
+    discovery, requests = Discovery(RESPONDER_ESTIMATE), [Request() for _ in range(4)]
     flow = Flow(0, Method.UDP, TARGET, 0, prefix=0)
     for request, hop in zip(requests, (8, 9, 11, 12), strict=True):
         request.flow, request.hop_limit, request.step = flow, hop, "span"
@@ -145,7 +145,7 @@ def test_a_silence_keeps_its_place_though_another_packet_took_a_longer_way(has_w
 
 
 def test_a_long_branch_does_not_speak_for_a_flow_on_a_much_shorter_one():
-    discovery = Discovery(OUTLOOK)
+    discovery = Discovery(RESPONDER_ESTIMATE)
     flow = crowd(discovery)[0].flow
     discovery.take_hop(flow, 14)
     other = Request()
@@ -155,7 +155,7 @@ def test_a_long_branch_does_not_speak_for_a_flow_on_a_much_shorter_one():
 
 
 def test_a_flow_that_has_met_silence_is_not_taken_at_its_forecast():
-    discovery = Discovery(OUTLOOK)
+    discovery = Discovery(RESPONDER_ESTIMATE)
     crowd(discovery)
     flow, sure = Flow(0, Method.UDP, TARGET, 1, prefix=0), Request()
     sure.flow, sure.hop_limit, sure.flags, sure.footprint = flow, 9, 0, ((TARGET[::-1], 1.0),)

@@ -10,7 +10,7 @@ from hopfleet.evidence.outages import OUTAGE_S
 from hopfleet.planner.notebook import Notebook, gather
 from hopfleet.planner.probing import Flows
 from hopfleet.shard.dispatcher import Dispatcher
-from hopfleet.shard.lessor import Lessor
+from hopfleet.shard.lease_issuer import LeaseIssuer
 from hopfleet.shard.replay import Replay
 from tests.support.instant import address
 from tests.support.maps import Sketch
@@ -31,7 +31,7 @@ class Takeover:
         return self
 
     def successor(self):
-        prober = Dispatcher(JOB, 0, Lessor(JOB, 1, 2, NOW), Notebook(), NOW)
+        prober = Dispatcher(JOB, 0, LeaseIssuer(JOB, 1, 2, NOW), Notebook(), NOW)
         prober.replay = Replay(JOB, gather([self.notebook.take()[0]]), NOW)
 
         def reused(hop, step="span", wait_s=0.0, flow=self.flow, after_s=0.0):

@@ -3,8 +3,8 @@
 import pytest
 
 from hopfleet.budget.pricing.gauges import Gauges
-from hopfleet.budget.pricing.outlook import Outlook
 from hopfleet.budget.pricing.requests import Request
+from hopfleet.budget.pricing.responder_estimate import ResponderEstimate
 from hopfleet.budget.pricing.shadows import LEAST_SHARE, Shadows
 from hopfleet.core.probes import Method, Outcome, Result
 from hopfleet.lab.emulator.drawing import Drawing
@@ -36,10 +36,13 @@ def test_all_count_until_hosts_answer_right_behind_the_router_and_again_once_oth
 
 
 def test_repeats_of_a_silence_share_a_whole_slot():
-    outlook, request = Outlook(Drawing().sites("core edge").network().job(), Gauges(8)), Request()
+    responder_estimate, request = (
+        ResponderEstimate(Drawing().sites("core edge").network().job(), Gauges(8)),
+        Request(),
+    )
     request.hop_limit, request.flags, request.footprint = 6, 0, ((None, 0.9),)
     request.step, booked = "span", []
     for vantage in 0, 1, 0, 0, 1:
         request.flow = Flow(vantage, Method.UDP, TARGET, 0)
-        booked.append({a for a, chance in outlook.chances(request)[0] if chance == -1})
+        booked.append({a for a, chance in responder_estimate.chances(request)[0] if chance == -1})
     assert booked[2] and booked[2] == booked[3] != booked[4]

@@ -7,7 +7,7 @@ from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.planner.notebook import Notebook
 from hopfleet.planner.probing import Flow
 from hopfleet.shard.dispatcher import Dispatcher
-from hopfleet.shard.lessor import Lessor
+from hopfleet.shard.lease_issuer import LeaseIssuer
 
 OLD, NEW, THIRD = (bytes([0x20, n]) + bytes(14) for n in range(3))
 
@@ -18,9 +18,12 @@ class Way:
     def __init__(self):
         network = Drawing().sites("core edge").network()
         self.target, self.leased = network.target(0), []
-        lessor = Lessor(network.job(), 1, 1, 0.0)
-        lessor.is_alive, lessor.lease = lambda _: True, lambda _, probe: self.leased.append(probe)
-        self.prober = Dispatcher(network.job(), 0, lessor, Notebook(), 0.0)
+        lease_issuer = LeaseIssuer(network.job(), 1, 1, 0.0)
+        lease_issuer.is_alive, lease_issuer.lease = (
+            lambda _: True,
+            lambda _, probe: self.leased.append(probe),
+        )
+        self.prober = Dispatcher(network.job(), 0, lease_issuer, Notebook(), 0.0)
         self.prober.booker.accept = lambda slots, _: slots
 
     def claim(self, *footprint):

@@ -5,8 +5,8 @@ import numpy as np
 from hopfleet.budget.pricing.booker import Booker
 from hopfleet.budget.pricing.discovery import Discovery
 from hopfleet.budget.pricing.gauges import Gauges
-from hopfleet.budget.pricing.outlook import Outlook
 from hopfleet.budget.pricing.requests import Request
+from hopfleet.budget.pricing.responder_estimate import ResponderEstimate
 from hopfleet.budget.pricing.witness import Witness
 from hopfleet.core.bookings import ANSWER
 from hopfleet.core.probes import Method, Outcome, Result
@@ -21,7 +21,13 @@ def told(*traces):
     booker = Booker(0, 1)
     gauges = Gauges(len(traces))
     job = Drawing().sites("core edge").network().job()
-    witness = Witness(booker, gauges, outlook := Outlook(job, gauges), Discovery(outlook), 0.0)
+    witness = Witness(
+        booker,
+        gauges,
+        responder_estimate := ResponderEstimate(job, gauges),
+        Discovery(responder_estimate),
+        0.0,
+    )
     for vantage, trace in enumerate(traces):
         flow = Flow(vantage, Method.UDP, TARGET, 0)
         for hop, responder, left in trace:

@@ -104,8 +104,8 @@ def test_results_confirmed_before_they_are_saved_are_found_out(sweep):
     class Hasty(SweepShard):
         def receive(self, ask, send, now):
             super().receive(ask, send, now)
-            self.lessor.cut()
-            self.lessor.mark_saved()
+            self.lease_issuer.cut()
+            self.lease_issuer.mark_saved()
 
     crash = Conditions(incidents=(Incident(3.0, Mishap.CRASH, "shard"),))
     assert sweep(partial(Hasty, rate=150), conditions=crash).lost_results > 0

@@ -46,6 +46,6 @@ class NamedGraph(Graph):
                 tree.add(link, Evidence.MEASURED)
         return tree
 
-    def spine(self, tree, start="v"):
-        ahead = [arc.far for arc in tree.spine(self[start].node)]
+    def reference_path(self, tree, start="v"):
+        ahead = [arc.far for arc in tree.reference_path(self[start].node)]
         return " ".join("$" if node is self.end.node else name_of(node) for node in ahead)

@@ -130,7 +130,7 @@ typedef struct {
     int joined, named;
     double doubt;
     Chance footprint[MOST_NAMED];
-} Outlook;
+} ResponderEstimate;
 
 struct Claim {
     Client *client;
@@ -141,7 +141,7 @@ struct Claim {
     unsigned char hop_limit, checked;
     Chance awaited;              /* see `keep_cause` */
     Chance checks[MOST_CHECKED]; /* its doubtful routers when it was booked */
-    Outlook outlook;
+    ResponderEstimate responder_estimate;
 };
 
 typedef struct {

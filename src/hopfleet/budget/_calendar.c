@@ -81,7 +81,7 @@ static Fate attempt(Scheduler *sched, Claim *claim, Timeline *turn, double now) 
     Entries entries;
     if (note_wait(claim, turn, now - claim->since)) return FAILED;
     claim->since = now;
-    claim->outlook.doubt = doubt_of(&claim->outlook);
+    claim->responder_estimate.doubt = doubt_of(&claim->responder_estimate);
     if (price(sched, claim, now, &entries)) return FAILED;
     double horizon = horizon_of(claim, now), from = turn ? horizon : soonest(claim, now);
     /* One that two busy routers pass back and forth looks ever further ahead. */
@@ -140,16 +140,16 @@ static PyObject *sched_submit(Scheduler *sched, PyObject *args) {
                        .not_before = now + client->lead_s + wish->hold_s, .delay_s = wish->delay_s,
                        .vantage = wish->vantage, .flags = wish->flags,
                        .hop_limit = wish->hop_limit};
-        if (read_outlook(sched, wish, &claim.outlook) || count_queued(sched, &claim.outlook, 1))
+        if (read_responder_estimate(sched, wish, &claim.responder_estimate) || count_queued(sched, &claim.responder_estimate, 1))
             return NULL;
-        claim.outlook.doubt = doubt_of(&claim.outlook);
+        claim.responder_estimate.doubt = doubt_of(&claim.responder_estimate);
         /* A loop or a refusal takes all of one flow's next hops to the same router. */
         int goes_on =
             last && last->vantage == wish->vantage && last->hop_limit + 1 == wish->hop_limit;
-        lag_s = goes_on && claim.outlook.doubt > UNLIKELY ? lag_s + 0.5 / sched->first_rate : 0;
+        lag_s = goes_on && claim.responder_estimate.doubt > UNLIKELY ? lag_s + 0.5 / sched->first_rate : 0;
         claim.not_before += smaller(lag_s, 2 * WINDOW_S);
         claim.order = order_of(&claim, sched->order = larger(now, sched->order + 1e-6));
-        size_t size = (char *)&claim.outlook.footprint[claim.outlook.named] - (char *)&claim;
+        size_t size = (char *)&claim.responder_estimate.footprint[claim.responder_estimate.named] - (char *)&claim;
         Claim *kept = PyMem_Malloc(size);
         if (!kept) return PyErr_NoMemory();
         Py_INCREF(client);
@@ -174,10 +174,10 @@ static PyObject *sched_serve(Scheduler *sched, PyObject *arg) {
             }
             double horizon = horizon_of(claim, now);
             if (is_full(sched, a, horizon, a->queue[0].cost_s, now)) break;
-            fetch_outlook(&claim->outlook, 0);
+            fetch_responder_estimate(&claim->responder_estimate, 0);
             dequeue(a);
             if (a->waiting) fetch_claim(a->queue[0].claim);
-            for (int depth = 1; depth < DEPTHS; depth++) fetch_outlook(&claim->outlook, depth);
+            for (int depth = 1; depth < DEPTHS; depth++) fetch_responder_estimate(&claim->responder_estimate, depth);
             Fate fate = attempt(sched, claim, a, now);
             if (fate == FAILED) return NULL;
             if (fate == STAYS || (fate == BOUNCED && has_bounced_enough(a, ++bounces, horizon, now)))
@@ -233,7 +233,7 @@ static void pay_for(const Scheduler *sched, Account *router, const Claim *claim,
     int is_rush = rush > RUSH_PART * router->room && !router->is_shadow;
     if (is_rush && !router->limited) { /* no whole stream waits for a learned limit */
         int is_wide = rush > larger(router->room, WIDE_RUSH);
-        refute(&claim->outlook, router, is_wide);
+        refute(&claim->responder_estimate, router, is_wide);
         for (Py_ssize_t hop = 0; is_wide && hop < PyList_GET_SIZE(sched->hops); hop++)
             ((Account *)PyList_GET_ITEM(sched->hops, hop))->replies /= 2;
     }
@@ -277,12 +277,12 @@ static void count_at_hop(Scheduler *sched, int limit, const Claim *claim, const 
     Account *hop = (Account *)PyList_GET_ITEM(sched->hops, limit);
     hop->replies++, hop->frail |= router && router->frail;
     hop->surprises += router && !router->is_shadow && !is_booked_at(claim, router);
-    if ((hop->doubts += claim->outlook.doubt) > 2 * LEAST_TRIALS)
+    if ((hop->doubts += claim->responder_estimate.doubt) > 2 * LEAST_TRIALS)
         hop->doubts /= 2, hop->surprises /= 2;
 }
 
 /* Unforeseen replies from many pieces are no sign that a stream is spread over many routers. */
-static Account *as_sampled(Account *router, const Outlook *o) {
+static Account *as_sampled(Account *router, const ResponderEstimate *o) {
     if (!router->head || router->limited) return router;
     for (int i = 0; i < o->named; i++)
         if (o->footprint[i].interface->router == router) return router;
@@ -291,7 +291,7 @@ static Account *as_sampled(Account *router, const Outlook *o) {
 
 static void settle(Scheduler *sched, Client *client, const Answer *answer, const Answer *end,
                    double now) {
-    static const Outlook forgotten = {.doubt = 1};
+    static const ResponderEstimate forgotten = {.doubt = 1};
     make_room(&sched->by_address);
     for (; answer < end; answer++) {
         Interface *interface = NULL;
@@ -308,9 +308,9 @@ static void settle(Scheduler *sched, Client *client, const Answer *answer, const
         }
         Claim *claim = take_kept(client->sent, MOST_SENT, answer->id);
         if (!claim) claim = take_kept(client->silent, MOST_SILENT, answer->id);
-        const Outlook *outlook = claim ? &claim->outlook : &forgotten;
-        Account *router = interface ? as_sampled(interface->router, outlook) : NULL;
-        learn(outlook, router, &entries, now);
+        const ResponderEstimate *responder_estimate = claim ? &claim->responder_estimate : &forgotten;
+        Account *router = interface ? as_sampled(interface->router, responder_estimate) : NULL;
+        learn(responder_estimate, router, &entries, now);
         if (claim) check_chances(claim, router);
         if (router) pay_for(sched, router, claim, entry_of(&entries, router)->chance, now);
         int failed = interface && hear(sched, interface, claim, answer);

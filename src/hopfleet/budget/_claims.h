@@ -4,7 +4,7 @@
 #define LEAST_DOUBT 0.1 /* even of a probe whose planner is sure */
 #define SHUFFLED_S 1.0 /* doubtful claims of one rank that come within this go in random order */
 
-static void release(Outlook *o) {
+static void release(ResponderEstimate *o) {
     while (o->joined) {
         o->joined--;
         Py_DECREF(o->streams[o->joined]);
@@ -15,7 +15,7 @@ static void release(Outlook *o) {
     }
 }
 
-static int read_outlook(Scheduler *sched, const Wish *wish, Outlook *o) {
+static int read_responder_estimate(Scheduler *sched, const Wish *wish, ResponderEstimate *o) {
     for (o->joined = 0; o->joined < wish->joined; o->joined++) {
         if (!(o->streams[o->joined] = stream_at(sched, streams_of(wish)[o->joined]))) return -1;
         o->streams[o->joined]->level = o->joined ? o->joined + MOST_STREAMS - wish->joined : 0;
@@ -30,7 +30,7 @@ static int read_outlook(Scheduler *sched, const Wish *wish, Outlook *o) {
 
 /* A router that has not answered in this round may no longer be there. And the more routers a guess
  * is spread over, the likelier it is to be wrong as a whole. */
-static double doubt_of(const Outlook *o) {
+static double doubt_of(const ResponderEstimate *o) {
     double foreseen = 0, surest = 0;
     for (const Chance *each = o->footprint; each < o->footprint + o->named; each++)
         if (each->chance > 0 && each->interface->router->replies)
@@ -46,7 +46,7 @@ static int review_if_due(Scheduler *sched, Account *router) {
     return PyList_Append(sched->to_review, (PyObject *)router);
 }
 
-static int count_queued(Scheduler *sched, const Outlook *o, int sign) {
+static int count_queued(Scheduler *sched, const ResponderEstimate *o, int sign) {
     for (int i = 0; i < o->named; i++) {
         Interface *interface = o->footprint[i].interface;
         if (o->footprint[i].chance < 0) continue;
@@ -58,12 +58,12 @@ static int count_queued(Scheduler *sched, const Outlook *o, int sign) {
 }
 
 static void stop_waiting(Claim *claim) {
-    count_queued(NULL, &claim->outlook, -1);
+    count_queued(NULL, &claim->responder_estimate, -1);
     Py_DECREF(claim->client);
 }
 
 static void free_claim(Claim *claim) {
-    if (claim) release(&claim->outlook);
+    if (claim) release(&claim->responder_estimate);
     PyMem_Free(claim);
 }
 
@@ -91,7 +91,7 @@ static Claim *take_kept(Claim **kept, int room, long long id) {
 static double order_of(const Claim *claim, double now) {
     uint64_t hash = claim->serial * 0x9E3779B97F4A7C15u;
     double draw = ((hash ^ hash >> 29) * 0xC2B2AE3D27D4EB4Fu >> 11) * 0x1p-53;
-    return now + SHUFFLED_S * draw * (claim->outlook.doubt > UNLIKELY);
+    return now + SHUFFLED_S * draw * (claim->responder_estimate.doubt > UNLIKELY);
 }
 
 /* An account's two bits in a Bloom filter. They come from the first claim that needs them, and not

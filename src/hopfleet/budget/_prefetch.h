@@ -19,7 +19,7 @@ static inline void fetch_timeline(const Timeline *a, double now) {
 }
 
 static inline void fetch_claim(const Claim *claim) {
-    fetch(claim, offsetof(Claim, outlook.footprint[3]));
+    fetch(claim, offsetof(Claim, responder_estimate.footprint[3]));
 }
 
 static inline void fetch_stream(const Stream *s, int depth) {
@@ -33,7 +33,7 @@ static inline void fetch_interface(const Interface *interface, int depth) {
         fetch(interface->router, sizeof(Account));
 }
 
-static void fetch_outlook(const Outlook *o, int depth) {
+static void fetch_responder_estimate(const ResponderEstimate *o, int depth) {
     for (int i = 0; i < o->joined; i++) fetch_stream(o->streams[i], depth);
     for (int i = 0; i < o->named; i++) fetch_interface(o->footprint[i].interface, depth);
 }
@@ -68,7 +68,7 @@ static void fetch_answer(const Scheduler *sched, const Client *client, const Ans
     if (claim && depth < 0)
         fetch_claim(claim);
     else if (claim)
-        fetch_outlook(&claim->outlook, depth);
+        fetch_responder_estimate(&claim->responder_estimate, depth);
 }
 
 /* For a loop that goes down the list, and is at `place`. */

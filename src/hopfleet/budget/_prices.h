@@ -57,7 +57,7 @@ static void add_shared(Entries *entries, PyObject *account, double chance, int t
 
 /* Whether a stream's chance of a frail router is only that of other hops or vantages. */
 static int is_elsewhere(const Claim *claim, const Entry *entry) {
-    const Outlook *o = &claim->outlook;
+    const ResponderEstimate *o = &claim->responder_estimate;
     if (!entry->account->frail || o->joined <= ORIGIN) return 0;
     const Stream *origin = o->streams[o->joined - ORIGIN], *place = o->streams[o->joined - PLACE];
     if (origin->results < SCOUTS || place->results < SCOUTS || has_met_frail(place)) return 0;
@@ -65,7 +65,7 @@ static int is_elsewhere(const Claim *claim, const Entry *entry) {
 }
 
 /* The time between a stream's probes at which no router that it has yet to meet is overrun. */
-static double spacing_s(const Scheduler *sched, const Outlook *o, int level) {
+static double spacing_s(const Scheduler *sched, const ResponderEstimate *o, int level) {
     const Stream *s = o->streams[level];
     int is_scout = level == o->joined - ORIGIN && !s->is_answered && s->results < SCOUTS;
     /* All probes toward a new origin may end at one frail router, so they go one by one. */
@@ -77,7 +77,7 @@ static double spacing_s(const Scheduler *sched, const Outlook *o, int level) {
 }
 
 /* New addresses at one hop may all be one router's, so surprises there are paid for as if so. */
-static double slots_at_hop(const Scheduler *sched, const Outlook *o, const Account *hop,
+static double slots_at_hop(const Scheduler *sched, const ResponderEstimate *o, const Account *hop,
                            double unplaced, double unproven) {
     double surprising = smaller(unplaced, o->doubt * (hop->surprises + 1) / (hop->doubts + 1));
     double spacing_s = sched->hop_spacing_s / larger(hop->replies / HOP_RESULTS, 1);
@@ -96,7 +96,7 @@ static Interface *inlet_of(const Scheduler *sched, const Claim *claim) {
 
 /* Every timeline that a claim needs now, and what it costs there. */
 static int price(Scheduler *sched, const Claim *claim, double now, Entries *entries) {
-    const Outlook *o = &claim->outlook;
+    const ResponderEstimate *o = &claim->responder_estimate;
     double spacings_s[MOST_STREAMS], unplaced = o->doubt, unproven = 0, in_pieces = 0, named_s = 0;
     Account *any_hop = (Account *)PyList_GET_ITEM(sched->hops, ANY_HOP);
     double adrift = o->doubt * any_hop->surprises / (any_hop->doubts + 1);

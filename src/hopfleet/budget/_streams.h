@@ -18,8 +18,8 @@
 
 /* The last five are of a claim's guess, origin, vantage and hop, step and hop, and the fleet. */
 enum { GUESS = 5, ORIGIN = 4, PLACE = 3, WIDE = 2 };
-static int is_planners(const Outlook *o, int level) { return !level || level < o->joined - ORIGIN; }
-static int is_wide(const Outlook *o, int level) { return level && level >= o->joined - WIDE; }
+static int is_planners(const ResponderEstimate *o, int level) { return !level || level < o->joined - ORIGIN; }
+static int is_wide(const ResponderEstimate *o, int level) { return level && level >= o->joined - WIDE; }
 
 static Entry *find(Entries *entries, const Interface *interface) {
     for (int i = 0; i < entries->count; i++)
@@ -52,7 +52,7 @@ static void bring_up_to_date(Stream *s, double now) {
 
 /* What a probe counts for. Any stream starts as if all its probes were wrong, and in a narrow one
  * they are wrong together more often than each one's doubt would suggest. */
-static double weight_in(const Outlook *o, int level) {
+static double weight_in(const ResponderEstimate *o, int level) {
     double doubt = is_wide(o, level) ? o->doubt : smaller(TOGETHER * o->doubt, 1);
     return larger(doubt, TRUSTING_RESULTS / (TRUSTING_RESULTS + o->streams[level]->heard));
 }
@@ -61,7 +61,7 @@ static double upper_bound(double count) { return count + sqrt(count); }
 
 /* The planner's chances, times the most that such chances have come true in its own streams.
  * Returns their sum as stated. */
-static double foresee_by_planner(Entries *entries, const Outlook *o) {
+static double foresee_by_planner(Entries *entries, const ResponderEstimate *o) {
     double factor = !o->joined, stated = 0;
     for (int i = 0; i < o->joined && is_planners(o, i); i++) {
         const Stream *s = o->streams[i];
@@ -144,7 +144,7 @@ static void halve(Stream *s, const Interface *spared) {
 }
 
 /* Count a result in each of its streams, as far as the narrower ones had not foreseen it. */
-static void learn(const Outlook *o, Account *router, Entries *entries, double now) {
+static void learn(const ResponderEstimate *o, Account *router, Entries *entries, double now) {
     double stated = foresee_by_planner(entries, o), left = o->doubt;
     Entry *answered = router ? entry_of(entries, router) : NULL;
     int is_belied = answered && !answered->stated && !router->is_shadow && stated > 1 - UNLIKELY;
@@ -176,7 +176,7 @@ static void learn(const Outlook *o, Account *router, Entries *entries, double no
 
 /* A rush at a router shows that the streams' samples no longer hold. Each reply in it halves them,
  * which doubles that router's share and takes back the speed that they had earned. */
-static void refute(const Outlook *o, const Account *router, int also_wide) {
+static void refute(const ResponderEstimate *o, const Account *router, int also_wide) {
     for (int i = 0; i < o->joined && (also_wide || !is_wide(o, i)); i++) {
         Stream *s = o->streams[i];
         s->heard /= 2, s->recent /= 2;

@@ -27,7 +27,7 @@ BLOCK_ADDRESSES = 400
 FIRST_PART, SEEN_PART = 0.1, 0.2  # the second is the most that it gets for the vantages that see it
 HOT_PART, SHORTEST_S = 0.25, 60.0  # a share is needed for this part of the hottest router's load
 # More than so many in one place, with nothing else in common, are a site with several routers.
-LODGERS_PER_SHARE = 48
+ALIAS_CANDIDATES_PER_SHARE = 48
 # A vicinity gets a share for every so many replies, so its time grows only with their logarithm.
 VICINITY_REPLIES = 10_000
 # A footprint names only so many. For each one that it names, so many others may answer instead.
@@ -495,9 +495,11 @@ class Routers(dict[Address, Interface]):
         taken.add(family)
         budget = least(whole.pace.budget, self.usual.budget)
         self.set_pace(family, pace(budget, self._share))
-        lodgers = 0 if whole.name else sum([piece.standing.is_lodger for piece in whole.hosted])
-        family.slot_s /= max(lodgers / LODGERS_PER_SHARE, 1)
-        family.unnamed = min((len(whole.hosted) - lodgers) / NAMED_PIECES, MOST_UNNAMED)
+        alias_candidates = (
+            0 if whole.name else sum([piece.standing.is_lodger for piece in whole.hosted])
+        )
+        family.slot_s /= max(alias_candidates / ALIAS_CANDIDATES_PER_SHARE, 1)
+        family.unnamed = min((len(whole.hosted) - alias_candidates) / NAMED_PIECES, MOST_UNNAMED)
         if pools := self._pools_of(unlisted):  # its rate was tested, whatever footprints lack
             rate = min(pool.rate for pool in pools)
             most = budget if whole.name else Budget(max(rate, budget.rate), budget.burst)

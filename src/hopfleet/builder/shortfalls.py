@@ -133,7 +133,7 @@ def _unreached(index: ix.Index, trees: Array) -> Array:
     # An answer from before a route change says nothing of the distance.
     met = ix.reply_key(trees, prefixes.vantage[trees], prefixes.hop[trees], Outcome.TIME_EXCEEDED)
     trees = trees[~is_near & (find(index.replies.key, met) != NONE)]
-    # The census may have come by a longer branch, to another interface than the spine.
+    # The census may have come by a longer branch, to another interface than the reference path.
     replies, nearest = index.replies, prefixes.hop[trees].astype(int)
     owners, rows = replies_of(replies, prefixes.vantage[trees], trees)
     is_last = replies.address[rows] == prefixes.last_hop[trees[owners]]

@@ -1,4 +1,4 @@
-"""Each pair's spine, one flow's path, from the planners' findings to the index.
+"""Each pair's reference path, one flow's path, from the planners' findings to the index.
 
 A round's vantages begin their paths with `heads` and `joins`, or with `approaches` and
 `crossings`. Both become the same two tables.

@@ -109,7 +109,7 @@ def round_(
     restarted, and targets from the next round. Only a reload lifts a block or raises a budget,
     and it says so. With --api it needs no certificate, but a HOPFLEET_TOKEN that may operate.
     """
-    from hopfleet.control.tenure import TERM_S
+    from hopfleet.control.role_lease import TERM_S
     from hopfleet.coordinator import calls
     from hopfleet.coordinator.rounds import render
     from hopfleet.fleet.one_round import has_made

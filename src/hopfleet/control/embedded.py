@@ -10,8 +10,8 @@ from typing import cast
 
 import msgspec
 
+from hopfleet.control.role_lease import ERA_KEY
 from hopfleet.control.store import TIMEOUT_S, Prefix, Values, check_swap, each_prefix
-from hopfleet.control.tenure import ERA_KEY
 from hopfleet.core.errors import InputError
 from hopfleet.net import Client, Method, Network, Server, Unavailable
 
@@ -66,7 +66,7 @@ async def serve(path: Path, network: Network, address: str, *, fleet_stopped: bo
 
     The file may be an old copy, or new in place of a lost one, so a start opens a new era, in
     which no role is taken without a wait. `fleet_stopped` saves that wait by vouching that
-    nothing is running which holds a tenure or a lease.
+    nothing is running which holds a role lease or a lease.
     """
     try:
         database = _Database(path)

@@ -35,7 +35,7 @@ from hopfleet.control.restart import (
     majority,
     plan_restart,
 )
-from hopfleet.control.tenure import MAX_DRIFT, TERM_S
+from hopfleet.control.role_lease import MAX_DRIFT, TERM_S
 from hopfleet.control.wal import read_log_end
 from hopfleet.core import durable
 from hopfleet.core.errors import InputError

@@ -6,7 +6,7 @@ from contextlib import asynccontextmanager, suppress
 
 from hopfleet.control.daemon import Member
 from hopfleet.control.etcd import EtcdStore, Json
-from hopfleet.control.tenure import RETRY_S, claim, wait_for_vacancy
+from hopfleet.control.role_lease import RETRY_S, claim, wait_for_vacancy
 from hopfleet.net import Unavailable
 
 ROLE = "etcd-membership"
@@ -15,17 +15,17 @@ ROLE = "etcd-membership"
 @asynccontextmanager
 async def sole_change(store: EtcdStore) -> AsyncIterator[None]:
     """With one seat missing from an odd number, a quorum is still a majority of all of them."""
-    tenure = None
-    while tenure is None:
-        tenure = await claim(store, await wait_for_vacancy(store, ROLE))
-    keeping = asyncio.create_task(tenure.keep())
+    role_lease = None
+    while role_lease is None:
+        role_lease = await claim(store, await wait_for_vacancy(store, ROLE))
+    keeping = asyncio.create_task(role_lease.keep())
     try:
         yield
     except Unavailable:
-        await tenure.release(live_until=0)
+        await role_lease.release(live_until=0)
         raise
     else:  # not when cancelled: stopping should not wait for a quorum
-        await tenure.release(live_until=0)
+        await role_lease.release(live_until=0)
     finally:
         keeping.cancel()
 

@@ -1,7 +1,7 @@
 """Keeps etcd's leadership at a member that is near the others, and whose disk is quick.
 
-Every read and write goes by way of the leader, so a slow link or disk there holds up all tenures.
-etcd itself never minds, since the heartbeats keep coming.
+Every read and write goes by way of the leader, so a slow link or disk there holds up all role
+leases. etcd itself never minds, since the heartbeats keep coming.
 """
 
 import asyncio

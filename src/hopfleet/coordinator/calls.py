@@ -5,7 +5,7 @@ from typing import Annotated, Any, cast
 import msgspec
 
 from hopfleet.budget.keeper.reports import Advice, Report
-from hopfleet.control.tenure import Vacancy
+from hopfleet.control.role_lease import Vacancy
 from hopfleet.coordinator.config import Replica
 from hopfleet.coordinator.machines import Machine
 from hopfleet.coordinator.state import Duty, Tally
@@ -116,7 +116,7 @@ class ShardReport(msgspec.Struct):
 
 
 class Office(msgspec.Struct, frozen=True):
-    """The tenure of the shard that a monitor runs in."""
+    """The role lease of the shard that a monitor runs in."""
 
     round: int
     role: str

@@ -13,7 +13,14 @@ from typing import NoReturn, TypeVar
 import msgspec
 
 from hopfleet.control.losses import Losses
-from hopfleet.control.tenure import TERM_S, Tenure, TenureLost, Vacancy, claim, wait_for_vacancy
+from hopfleet.control.role_lease import (
+    TERM_S,
+    RoleLease,
+    RoleLeaseLost,
+    Vacancy,
+    claim,
+    wait_for_vacancy,
+)
 from hopfleet.coordinator import calls
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.detours import Junction
@@ -272,7 +279,7 @@ class _Replica:
             raise Unavailable(f"{self._name} is not the leader")
         try:
             return await act(self._leader)
-        except (TenureLost, Fenced) as error:
+        except (RoleLeaseLost, Fenced) as error:
             raise Unavailable(f"{self._name} is no longer the leader: {error}") from None
         except HopfleetError as error:
             raise Refused(str(error)) from None
@@ -304,8 +311,8 @@ class _Replica:
             if not view.fresh and not await self._most_share_control():
                 await asyncio.sleep(REPEAT_S)
                 continue
-            if tenure := await claim(view.control, vacancy, seat, floor=floor):
-                await self._lead(tenure)
+            if role_lease := await claim(view.control, vacancy, seat, floor=floor):
+                await self._lead(role_lease)
 
     async def _is_record_ours(self) -> bool:
         """One that a restore has left out may reach the new control store before it is told."""
@@ -325,10 +332,10 @@ class _Replica:
                 break
         return 2 * alike > len(config.replicas)
 
-    async def _lead(self, tenure: Tenure) -> None:
+    async def _lead(self, role_lease: RoleLease) -> None:
         async def keep() -> NoReturn:
-            await tenure.keep()
-            raise TenureLost("another replica has taken over")
+            await role_lease.keep()
+            raise RoleLeaseLost("another replica has taken over")
 
         async def stay_fit() -> NoReturn:
             while not self._fitness.stands_aside:
@@ -339,9 +346,9 @@ class _Replica:
             await leader.until_in_office()
             await events.run()
 
-        log.info("leading in epoch %d", tenure.epoch)
-        self._leader = leader = Leader(self._view, tenure, self._children)
-        chain = self._view.store.events(tenure.epoch)
+        log.info("leading in epoch %d", role_lease.epoch)
+        self._leader = leader = Leader(self._view, role_lease, self._children)
+        chain = self._view.store.events(role_lease.epoch)
         self._events = events = EventWriter(
             self._config,
             chain,
@@ -354,8 +361,8 @@ class _Replica:
         except (HopfleetError, OSError) as error:
             log.warning("no longer the leader: %s", error)
         self._leader = self._events = None
-        if not tenure.lost:
-            await tenure.release(live_until=0.0)  # a leader grants nothing
+        if not role_lease.lost:
+            await role_lease.release(live_until=0.0)  # a leader grants nothing
             await asyncio.sleep(TERM_S)  # so that another replica takes over, if there is one
 
     @property

@@ -17,8 +17,8 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
+from hopfleet.control.role_lease import ERA_KEY, holders
 from hopfleet.control.store import ControlStore
-from hopfleet.control.tenure import ERA_KEY, holders
 from hopfleet.core.history import History, Kept
 from hopfleet.core.job import Schedule
 from hopfleet.mapfile.manifest import Manifest, latest_of

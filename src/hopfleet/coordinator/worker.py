@@ -10,7 +10,7 @@ from typing import NamedTuple, NoReturn
 
 from msgspec.structs import replace
 
-from hopfleet.control.tenure import TERM_S, Vacancy
+from hopfleet.control.role_lease import TERM_S, Vacancy
 from hopfleet.coordinator import calls
 from hopfleet.coordinator.config import Config, Replica, Worker
 from hopfleet.coordinator.hosting.roles import start_role
@@ -177,7 +177,8 @@ class _Worker:
         self._roles[vacancy.role] = _Started(duty, vacancy, offer.is_retry, now, task)
 
     async def _keep_checking(self) -> NoReturn:
-        """A tenure needs only one replica, so a role could be held here without being served."""
+        """A role lease needs only one replica, so a role could be held here without being
+        served."""
         failed, disk = 0, DiskCheck(self._config.store_dir(self._me.name))
         while True:
             await asyncio.sleep(CHECK_S)

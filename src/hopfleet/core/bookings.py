@@ -30,7 +30,7 @@ TRACE_TIMEOUT_S, LONE_TRACE_S = 105.0, 60.0
 LATE_S = 3.3
 LONGEST_DELAY_S = 0.15  # one way; a probe that takes longer is booked as if it took this
 
-Streams: TypeAlias = tuple[bytes | int, ...]  # the narrowest first; see `shard.outlook`
+Streams: TypeAlias = tuple[bytes | int, ...]  # the narrowest first; see `shard.responder_estimate`
 # A chance below 0 is a precaution: it is booked like any other, but foresees nothing.
 Chances: TypeAlias = tuple[tuple[Address | None, float], ...]
 

@@ -79,8 +79,8 @@ def map_once(
         log_to_file(order.state / LOG)
         config = _configure(order, record.begun)
         make_credentials(config.credentials, [vantage.name for vantage in vantages])
-        # Tenures died with the last run's processes, and rounds are recovered from the replicas.
-        # So a new control store loses nothing, and nobody has to wait out an old term.
+        # Role leases died with the last run's processes, and rounds are recovered from the
+        # replicas. So a new control store loses nothing, and nobody has to wait out an old term.
         for replica in config.replicas:
             shutil.rmtree(control_dir(config, replica), ignore_errors=True)
 

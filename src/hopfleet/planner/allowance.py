@@ -1,8 +1,8 @@
 """What optional steps may spend.
 
-A round owes each prefix's end, one spine for each routing class, and its links with their proofs.
-Whatever else it asks makes the map surer, and must not make the round much longer. A router's
-load is its replies over its rate, so an allowance counts replies, however late they come.
+A round owes each prefix's end, one reference path for each routing class, and its links with their
+proofs. Whatever else it asks makes the map surer, and must not make the round much longer. A
+router's load is its replies over its rate, so an allowance counts replies, however late they come.
 """
 
 import math

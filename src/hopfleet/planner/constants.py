@@ -111,7 +111,7 @@ SHARED_BY = 4  # vantages, from which on a step is written for the tree and not 
 CHECKED_FROM = 1.5
 COMMON_SILENCE = 0.05  # of a tree's vantages, from which on a silence is always measured
 SILENCE_TRIES = 8  # flows, of which one meets a silence that lies on one branch of three
-STRAGGLERS = 0.1  # of a tree's walks, which membership and grafting do not wait for
+STRAGGLERS = 0.1  # of a tree's walks, which membership and attaching do not wait for
 
 # Searches
 

@@ -60,12 +60,12 @@ class Aliasing:
         if advice.keeper != self._keeper:  # it knows no places, and tells all sightings again
             self._keeper, self._located, self._unmet = advice.keeper, Counter(), [*self._tight]
         # What a shard knows before any agent has come, its predecessor has met and asked.
-        for address, _ in advice.sightings if self._prober.lessor.alive else ():
+        for address, _ in advice.sightings if self._prober.lease_issuer.alive else ():
             if router := self._listed.get(address):
                 self._located[router] += 1
             if is_identity(address) and not (router and self._located[router] > LISTED_LOCATED):
                 self._locate_later(address)
-        while self._unmet and advice.sightings and self._prober.lessor.alive:
+        while self._unmet and advice.sightings and self._prober.lease_issuer.alive:
             if is_identity(address := self._unmet.pop()) and not self._located[address]:
                 self._locate_later(address)
         for _ in range(min(len(self._unlocated), MOST_ECHOES - self._locating)):
@@ -90,9 +90,9 @@ class Aliasing:
         return self._prober.sleep(seconds)
 
     def vantage_for(self, address: Address) -> int:
-        vantage, lessor = self._seen_by.get(address), self._prober.lessor
-        if vantage is None or not lessor.is_alive(vantage):
-            return self._random.choice(lessor.alive or [0])
+        vantage, lease_issuer = self._seen_by.get(address), self._prober.lease_issuer
+        if vantage is None or not lease_issuer.is_alive(vantage):
+            return self._random.choice(lease_issuer.alive or [0])
         return vantage
 
     def save(self, result: Result, reading: Reading) -> None:
@@ -123,7 +123,7 @@ class Aliasing:
             address, landmark = self._unlocated.popleft()
             vantage = await self._vantage_of(landmark)
             echo = None
-            if self._prober.lessor.is_alive(vantage):
+            if self._prober.lease_issuer.is_alive(vantage):
                 echo = await self._probe(
                     Method.ICMP, address, vantage, MAX_HOP_LIMIT, LANDMARK_RANK
                 )
@@ -140,8 +140,8 @@ class Aliasing:
         prober = self._prober
         while prober.attendance.is_awaited(self._landmarks[landmark], self.now):
             await prober.sleep(POLL_S)
-        if not (self._has_replaced or prober.lessor.is_alive(self._landmarks[landmark])):
-            spares = [each for each in prober.lessor.alive if each not in self._landmarks]
+        if not (self._has_replaced or prober.lease_issuer.is_alive(self._landmarks[landmark])):
+            spares = [each for each in prober.lease_issuer.alive if each not in self._landmarks]
             if spares:
                 self._landmarks[landmark], self._has_replaced = spares[0], True
         return self._landmarks[landmark]

@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Sequence
 
-from hopfleet.shard.lessor import Lessor
+from hopfleet.shard.lease_issuer import LeaseIssuer
 
 GRACE_S = 10.0  # that a probe waits for an absent agent, while the others are there
 # One that keeps dropping out uses up its allowance of such waits, which grows back slowly.
@@ -15,9 +15,9 @@ class Attendance:
     are away, or most that made the last map, the fault is not theirs, and a round that went on
     would make a gutted map."""
 
-    def __init__(self, lessor: Lessor, vantages: int, now: float) -> None:
+    def __init__(self, lease_issuer: LeaseIssuer, vantages: int, now: float) -> None:
         self.is_outage, self._opened_at = False, now
-        self._lessor, self._alive = lessor, lessor.alive
+        self._lease_issuer, self._alive = lease_issuer, lease_issuer.alive
         self._served: list[int] = []
         self._mapped: set[int] = set()
         self._departed: set[int] = set()
@@ -29,11 +29,11 @@ class Attendance:
     @property
     def expected(self) -> Sequence[int]:
         """The vantages to plan for."""
-        return self._served if self._are_most_away() else self._lessor.alive
+        return self._served if self._are_most_away() else self._lease_issuer.alive
 
     def expect(self, served: Iterable[int], mapped: Iterable[int] = ()) -> None:
         """Those that have served this shard's earlier owners, and those of the last map."""
-        self._alive = alive = self._lessor.alive
+        self._alive = alive = self._lease_issuer.alive
         gone = self._departed.difference(alive)
         self._mapped = self._mapped.union(mapped) - self._departed
         everyone = {*self._served, *served, *alive, *self._mapped}
@@ -47,20 +47,20 @@ class Attendance:
         self.expect(())
 
     def tick(self, now: float) -> None:
-        lessor = self._lessor
+        lease_issuer = self._lease_issuer
         was_outage, self.is_outage = self.is_outage, self._are_most_away()
         if was_outage:  # agents return one by one
             self._absent_since = dict.fromkeys(self._absent_since, now)
-        for vantage in [v for v in self._absent_since if lessor.is_alive(v)]:
+        for vantage in [v for v in self._absent_since if lease_issuer.is_alive(v)]:
             if (since := self._absent_since.pop(vantage)) > self._opened_at:
                 waited_s = min(now - since, self._grace_s(vantage, since))
                 restored_at = max(self._restored_at.get(vantage, since), since)
                 self._restored_at[vantage] = restored_at + waited_s / REGAINED
 
     def is_awaited(self, vantage: int, now: float) -> bool:
-        if self._lessor.is_alive(vantage):
+        if self._lease_issuer.is_alive(vantage):
             return False
-        if self._lessor.is_set_aside(vantage):  # it has had its time
+        if self._lease_issuer.is_set_aside(vantage):  # it has had its time
             return self.is_outage
         since = self._absent_since.setdefault(vantage, now)
         return since + self._grace_s(vantage, since) >= now or self.is_outage
@@ -75,7 +75,7 @@ class Attendance:
     def awaited(self, now: float) -> list[int]:
         """The absent ones for which the round stands still."""
         missed = self._missed if self._are_most_away() and not self.is_new(now) else ()
-        return sorted(vantage for vantage in missed if not self._lessor.is_alive(vantage))
+        return sorted(vantage for vantage in missed if not self._lease_issuer.is_alive(vantage))
 
     def flag(self, vantage: int, kind: str, why: str | None) -> None:
         """Tell the operator of a vantage's trouble, until None takes that `kind` of word back."""
@@ -85,7 +85,7 @@ class Attendance:
             self._flags.pop((vantage, kind), None)
 
     def troubles(self, now: float) -> dict[int, str]:
-        told = defaultdict(list, {vantage: [why] for vantage, why in self._lessor.troubles()})
+        told = defaultdict(list, {vantage: [why] for vantage, why in self._lease_issuer.troubles()})
         for vantage in (v for v in self._restored_at if self._grace_s(v, now) < GRACE_S / 2):
             told[vantage].append("it keeps losing touch, so probes hardly wait for it")
         for (vantage, _), why in sorted(self._flags.items()):
@@ -93,6 +93,6 @@ class Attendance:
         return {vantage: "; ".join(whys) for vantage, whys in told.items()}
 
     def _are_most_away(self) -> bool:
-        if self._lessor.alive is not self._alive:
+        if self._lease_issuer.alive is not self._alive:
             self.expect(())
         return bool(self._missed)

@@ -13,9 +13,9 @@ from hopfleet.budget.pricing.discovery import DISCOVERY_S, Discovery
 from hopfleet.budget.pricing.gateways import Gateways
 from hopfleet.budget.pricing.gauges import Gauges
 from hopfleet.budget.pricing.last_hops import TightLastHops
-from hopfleet.budget.pricing.outlook import Outlook
 from hopfleet.budget.pricing.places import Places
 from hopfleet.budget.pricing.requests import Request, is_late_refusal
+from hopfleet.budget.pricing.responder_estimate import ResponderEstimate
 from hopfleet.budget.pricing.witness import Witness
 from hopfleet.core.blocklist import Blocklist
 from hopfleet.core.bookings import ALIAS, LIVE, Booking, Claim, Slots
@@ -29,9 +29,9 @@ from hopfleet.shard.attendance import Attendance
 from hopfleet.shard.credit import Credit
 from hopfleet.shard.flukes import Flukes
 from hopfleet.shard.lateness import Lateness
-from hopfleet.shard.lessor import Lessor
-from hopfleet.shard.meanings import Meanings
+from hopfleet.shard.lease_issuer import LeaseIssuer
 from hopfleet.shard.replay import Replay
+from hopfleet.shard.reply_classifier import ReplyClassifier
 
 _NO_HOP = {  # and their counters
     Outcome.LATE: "late_errors",
@@ -48,13 +48,13 @@ class Dispatcher:
         self,
         job: Job,
         index: int,
-        lessor: Lessor,
+        lease_issuer: LeaseIssuer,
         notebook: Notebook,
         now: float,
         tight: TightLastHops | None = None,
     ) -> None:
-        self.now, self.lessor, self.tasks = now, lessor, Tasks()
-        self.booker, self.gauges = Booker(index, lessor.epoch), Gauges(len(job.vantages))
+        self.now, self.lease_issuer, self.tasks = now, lease_issuer, Tasks()
+        self.booker, self.gauges = Booker(index, lease_issuer.epoch), Gauges(len(job.vantages))
         self.heat, self.load_s, self.note = self.gauges.heat, self.gauges.load_s, notebook.note
         self.learned_rate, self.intake = self.gauges.learned_rate, self.gauges.intakes.get
         self.subscribe, self.addresses = notebook.subscribe, AddressIds()
@@ -62,26 +62,32 @@ class Dispatcher:
         self.sent = 0
         self.forgone: set[tuple[int, int]] = set()
         self.counters: defaultdict[str, int] = defaultdict(int)  # of probes, by step
-        self._notebook, self._outlook = notebook, Outlook(job, self.gauges, tight)
-        self.recall = self._outlook.recall
-        self._places = Places(self, self.gauges, self._outlook)
+        self._notebook, self._responder_estimate = (
+            notebook,
+            ResponderEstimate(job, self.gauges, tight),
+        )
+        self.recall = self._responder_estimate.recall
+        self._places = Places(self, self.gauges, self._responder_estimate)
         self.revise(job)
-        self._ids = itertools.count((lessor.epoch % (1 << 20) << 8 | index) << 34)
+        self._ids = itertools.count((lease_issuer.epoch % (1 << 20) << 8 | index) << 34)
         self._order = itertools.count()
         self._unclaimed: deque[Request] = deque()
         self._claimed: dict[int, Request] = {}
         self._leased: dict[int, Request] = {}
-        self._copies, self._discovery = Copies(self, self._outlook), Discovery(self._outlook)
-        self.is_crowded = self._discovery.is_crowded
-        gateways = Gateways(self, self._outlook, job.targets)
-        self._witness = Witness(
-            self.booker, self.gauges, self._outlook, self._discovery, now, gateways
+        self._copies, self._discovery = (
+            Copies(self, self._responder_estimate),
+            Discovery(self._responder_estimate),
         )
-        self.attendance = Attendance(lessor, len(job.vantages), now)
+        self.is_crowded = self._discovery.is_crowded
+        gateways = Gateways(self, self._responder_estimate, job.targets)
+        self._witness = Witness(
+            self.booker, self.gauges, self._responder_estimate, self._discovery, now, gateways
+        )
+        self.attendance = Attendance(lease_issuer, len(job.vantages), now)
         self.flag = self.attendance.flag
-        self.lateness = Lateness(self._outlook, self.gauges, self.note)
-        self._flukes = Flukes(self._outlook, self.flag)
-        self._meanings = Meanings(self)
+        self.lateness = Lateness(self._responder_estimate, self.gauges, self.note)
+        self._flukes = Flukes(self._responder_estimate, self.flag)
+        self._reply_classifier = ReplyClassifier(self)
         self.credit = Credit(self, job)
         self.has_credit = self.credit.is_left
         self._held: defaultdict[int, list[Request]] = defaultdict(list)
@@ -89,7 +95,7 @@ class Dispatcher:
 
     def revise(self, job: Job) -> None:
         self.blocklist = Blocklist(job.blocklist)
-        self._outlook.revise(job)
+        self._responder_estimate.revise(job)
         self._places.revise(job)
         self._barred = () if job.settings.packet_too_big else (Method.TOO_BIG, Method.BIG_ECHO)
         self._blocked = self.blocklist or ()
@@ -110,9 +116,11 @@ class Dispatcher:
         request = Request()
         request.flow, request.hop_limit, request.wait_s = flow, hop_limit, wait_s
         request.footprint, request.step = tuple(footprint), like[0]
-        request.streams, request.flags = self._outlook.sort(flow, hop_limit, footprint, like)
+        request.streams, request.flags = self._responder_estimate.sort(
+            flow, hop_limit, footprint, like
+        )
         if not (0 < hop_limit <= MAX_HOP_LIMIT and self.credit.admits(flow, request.step)):
-            self.lessor.counters["out_of_bounds"] += 1
+            self.lease_issuer.counters["out_of_bounds"] += 1
             self.tasks.resolve(request, None)
         elif self._is_barred(flow):
             self.tasks.resolve(request, None)
@@ -143,8 +151,8 @@ class Dispatcher:
         return alarm
 
     def tick(self, now: float) -> None:
-        self.now, lessor = now, self.lessor
-        for probe_id in lessor.expire(now):
+        self.now, lease_issuer = now, self.lease_issuer
+        for probe_id in lease_issuer.expire(now):
             if request := self._leased.pop(probe_id, None):
                 self._unclaimed.append(request)
         if self.replay and now >= self.replay.ends_at:
@@ -170,7 +178,7 @@ class Dispatcher:
 
     def booking(self, now: float, may_claim: bool) -> Booking | None:
         claims = self._claims(now) if may_claim and self.booker.is_ready else []
-        return self.booker.ask(claims, self.lessor.lead_s, now, eager=bool(self._claimed))
+        return self.booker.ask(claims, self.lease_issuer.lead_s, now, eager=bool(self._claimed))
 
     def lease(self, slots: Slots, now: float, authority_until: float) -> None:
         if (booked := self.booker.accept(slots, now)) is None:
@@ -182,7 +190,7 @@ class Dispatcher:
         for claim, slot in booked:
             request = self._claimed.pop(claim)
             flow, request.slot = request.flow, slot
-            is_stale = is_halted or self._outlook.is_belied(request)
+            is_stale = is_halted or self._responder_estimate.is_belied(request)
             if is_stale or slot > authority_until - LATEST_SEND_S or self._is_barred(flow):
                 self._unclaimed.append(request)
                 continue
@@ -204,7 +212,7 @@ class Dispatcher:
                 flow.purpose is None,
             )
             self._leased[probe.id] = request
-            self.lessor.lease(flow.vantage, probe)
+            self.lease_issuer.lease(flow.vantage, probe)
 
     def deliver(self, vantage: int, results: Iterable[Result]) -> None:
         hops = self._notebook.hops
@@ -234,7 +242,7 @@ class Dispatcher:
                 hops.add(vantage, NO_PREFIX, Purpose.MAP, result)
 
     def _take(self, request: Request, result: Result) -> None:
-        if self._meanings.is_in_doubt(request.flow, result):
+        if self._reply_classifier.is_in_doubt(request.flow, result):
             self.tasks.spawn(self._hand_over_later(request, result))
         else:
             self._hand_over(request, result)
@@ -244,10 +252,10 @@ class Dispatcher:
         self.tasks.resolve(request, result)
 
     async def _hand_over_later(self, request: Request, result: Result) -> None:
-        self._hand_over(request, await self._meanings.settle(request.flow, result))
+        self._hand_over(request, await self._reply_classifier.settle(request.flow, result))
 
     def _take_failure(self, vantage: int, result: Result) -> None:
-        self.lessor.counters[_NO_HOP[result.outcome]] += 1
+        self.lease_issuer.counters[_NO_HOP[result.outcome]] += 1
         if result.outcome is Outcome.LATE:
             flow = self._witness.take_late(vantage, result)
             if is_late_refusal(result):
@@ -277,7 +285,7 @@ class Dispatcher:
         return is_awaited and (self.attendance.is_new(self.now) or not request.flags & LIVE)
 
     def _claims(self, now: float) -> list[Claim]:
-        lessor, delay_s, places = self.lessor, self.gauges.delay_s, self._places or None
+        lease_issuer, delay_s, places = self.lease_issuer, self.gauges.delay_s, self._places or None
         claims: list[Claim] = []
         while self._unclaimed and len(claims) < MOST_CLAIMS:
             request = self._unclaimed.popleft()
@@ -285,14 +293,14 @@ class Dispatcher:
             vantage = flow.vantage
             if self._is_barred(flow):
                 self.tasks.resolve(request, None)
-            elif lessor.is_alive(vantage):
+            elif lease_issuer.is_alive(vantage):
                 if places and places.holds(request):
                     continue
                 if self._is_too_deep(request) or self._discovery.holds(request):
                     continue
                 request.claim = claim = next(self._order)
                 self._claimed[claim] = request
-                hop, (chances, flags) = request.hop_limit, self._outlook.chances(request)
+                hop, (chances, flags) = request.hop_limit, self._responder_estimate.chances(request)
                 if places:  # an alias probe's target must stay first
                     chances = chances[:1] + places.precautions(request) + chances[1:]
                 claims.append(
@@ -302,7 +310,7 @@ class Dispatcher:
                         hop,
                         flags,
                         flow.rank,
-                        lessor.notice_s(vantage),
+                        lease_issuer.notice_s(vantage),
                         delay_s(flow, hop, footprint),
                         request.streams,
                         chances,

@@ -12,8 +12,8 @@ from dataclasses import dataclass, field
 
 from hopfleet.budget.pricing.agenda import Agenda
 from hopfleet.budget.pricing.gauges import NEAR_HOPS
-from hopfleet.budget.pricing.outlook import Outlook
 from hopfleet.budget.pricing.requests import Request, expired_from
+from hopfleet.budget.pricing.responder_estimate import ResponderEstimate
 from hopfleet.core.addresses import text
 from hopfleet.core.bookings import ALIAS, LIVE
 from hopfleet.core.probes import Outcome, Result
@@ -45,8 +45,10 @@ class _Refuser:
 
 
 class Flukes:
-    def __init__(self, outlook: Outlook, flag: Callable[[int, str, str], None]) -> None:
-        self._outlook, self._flag = outlook, flag
+    def __init__(
+        self, responder_estimate: ResponderEstimate, flag: Callable[[int, str, str], None]
+    ) -> None:
+        self._responder_estimate, self._flag = responder_estimate, flag
         self._refusers: defaultdict[tuple[object, ...], _Refuser] = defaultdict(_Refuser)
         self._repeated: dict[Request, tuple[Result, int]] = {}  # its last refusal, and how many
         self._stopped: dict[tuple[object, ...], Result] = {}  # flows, at their vantage's own router
@@ -100,7 +102,7 @@ class Flukes:
 
     def _believes(self, refuser: _Refuser, request: Request, repeats: int, now: float) -> bool:
         refuser.refused += repeats > 0
-        way = request.flow.vantage, self._outlook.origin(request.flow)
+        way = request.flow.vantage, self._responder_estimate.origin(request.flow)
         is_steady = refuser.refused >= STEADY_FROM and not (refuser.is_fitful or refuser.flaps)
         if repeats + 1 >= (2 if is_steady else IN_A_ROW):
             refuser.believed[way] = now + BELIEVED_S

@@ -11,8 +11,8 @@ from collections.abc import Callable
 import pyarrow as pa
 
 from hopfleet.budget.pricing.gauges import Gauges
-from hopfleet.budget.pricing.outlook import Outlook
 from hopfleet.budget.pricing.requests import Request, expired_from
+from hopfleet.budget.pricing.responder_estimate import ResponderEstimate
 from hopfleet.core.addresses import Address
 from hopfleet.core.probes import LATEST_REPLY_S, Result
 from hopfleet.planner.constants import DISCOVERY_S, REFILL_S
@@ -23,8 +23,10 @@ _STEADY_BYTES = 14  # of a target, which all flows toward its prefix share
 
 
 class Lateness:
-    def __init__(self, outlook: Outlook, gauges: Gauges, note: Callable[..., None]) -> None:
-        self._outlook, self._gauges, self._note = outlook, gauges, note
+    def __init__(
+        self, responder_estimate: ResponderEstimate, gauges: Gauges, note: Callable[..., None]
+    ) -> None:
+        self._responder_estimate, self._gauges, self._note = responder_estimate, gauges, note
         # The waits that they call for.
         self._prefixes: dict[bytes, float] = {}
         self._routers: dict[Address, float] = {}
@@ -43,7 +45,7 @@ class Lateness:
             self._note("late_refusals", refusal.target, refusal.responder, seconds)
         self._learn(refusal.target, refusal.responder, seconds)
         if flow:
-            _lengthen(self._origins, self._outlook.origin(flow), seconds)
+            _lengthen(self._origins, self._responder_estimate.origin(flow), seconds)
 
     def _learn(self, target: Address, router: Address, seconds: float) -> None:
         _lengthen(self._prefixes, target[:_STEADY_BYTES], seconds)
@@ -52,17 +54,23 @@ class Lateness:
     def wait_s(self, request: Request) -> float:
         """What its refusal may take, or 0. Unless it asks to wait for one, both its prefix and its
         way must be known for that, or every silent router would cost as long."""
-        flow, outlook, is_patient = request.flow, self._outlook, request.wait_s >= DISCOVERY_S
+        flow, responder_estimate, is_patient = (
+            request.flow,
+            self._responder_estimate,
+            request.wait_s >= DISCOVERY_S,
+        )
         wait_s = self._prefixes.get(flow.target[:_STEADY_BYTES], 0.0)
         if not (wait_s or is_patient) or expired_from(flow, request.hop_limit):
             return 0.0
-        last = outlook.last_before(flow, request.hop_limit)
+        last = responder_estimate.last_before(flow, request.hop_limit)
         if not is_patient:
-            is_past = (last and last[0] in self._routers) or outlook.refuser_of(request)
+            is_past = (last and last[0] in self._routers) or responder_estimate.refuser_of(request)
             return wait_s if is_past else 0.0
         if wait_s or flow.purpose is None:  # a user waits for a live trace
             return wait_s
-        waits, key = (self._routers, last[0]) if last else (self._origins, outlook.origin(flow))
+        waits, key = (
+            (self._routers, last[0]) if last else (self._origins, responder_estimate.origin(flow))
+        )
         return waits.get(key, 0.0)
 
 

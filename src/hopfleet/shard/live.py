@@ -51,7 +51,9 @@ async def trace_live(
             if await _stays_silent(turns, flow, results):
                 return results
     except TimeoutError:
-        if not turns.prober.lessor.is_alive(flow.vantage):  # its probes never got a slot to fail in
+        if not turns.prober.lease_issuer.is_alive(
+            flow.vantage
+        ):  # its probes never got a slot to fail in
             return HopfleetError(f"the agent of {name} is down")
         heard = flow.results.values()
         if len(heard) < 2 or any(each.responder for each in heard):
@@ -59,7 +61,7 @@ async def trace_live(
     except _Unsent:
         if flow.target in turns.prober.blocklist:
             return HopfleetError(f"{text(flow.target)} is on the blocklist")
-        if turns.prober.lessor.is_alive(flow.vantage):
+        if turns.prober.lease_issuer.is_alive(flow.vantage):
             return HopfleetError(f"the agent of {name} cannot send there; its log says why")
         return HopfleetError(f"the agent of {name} is down")
     turns.prober.gauges.take_deafness(flow.vantage)

@@ -31,8 +31,8 @@ from hopfleet.shard.aliasing import Aliasing
 from hopfleet.shard.barring import without_barred
 from hopfleet.shard.crashes import Crashes
 from hopfleet.shard.dispatcher import Dispatcher
-from hopfleet.shard.lessor import Lessor
-from hopfleet.shard.liaison import Liaison
+from hopfleet.shard.keeper_client import KeeperClient
+from hopfleet.shard.lease_issuer import LeaseIssuer
 from hopfleet.shard.live import trace_live
 from hopfleet.shard.live_turns import LiveTurns
 from hopfleet.shard.replay import Replay
@@ -86,10 +86,12 @@ class Shard:
         self._ahead_s = max(unix_time or now, pc.max(tables["hops"]["time"]).as_py() or 0) - now
         now += self._ahead_s
         self._job, self._index = job, index
-        self._lessor = Lessor(job, round, epoch, now)
+        self._lease_issuer = LeaseIssuer(job, round, epoch, now)
         self._notebook = Notebook()
         tight = TightLastHops.of(job, previous)
-        self.prober = prober = Dispatcher(job, index, self._lessor, self._notebook, now, tight)
+        self.prober = prober = Dispatcher(
+            job, index, self._lease_issuer, self._notebook, now, tight
+        )
         prober.recall(job, previous)
         self._saving: dict[str, list[Row]] | None = None
         self._taken_at = self._noted_at = now  # the last batch, and the one before it
@@ -114,10 +116,10 @@ class Shard:
             self.plan = make_plan(prober, *_part(job, index), random, tables, previous)
         for name in SHARED:  # the keeper passes on only the other shards'
             self.plan.follow(name, to_rows(tables[name]))
-        self._liaison = Liaison(prober, self.plan, index)
-        self._liaison.announce({"backlogs": to_rows(tables["backlogs"][-1:])})
+        self._keeper_client = KeeperClient(prober, self.plan, index)
+        self._keeper_client.announce({"backlogs": to_rows(tables["backlogs"][-1:])})
         for batch in batches[-REPEATED_BATCHES:]:
-            self._liaison.announce({n: to_rows(t) for n, t in batch.items() if n in TABLES})
+            self._keeper_client.announce({n: to_rows(t) for n, t in batch.items() if n in TABLES})
         # Between rounds there are no targets, and nothing that it found would be saved.
         resolves = index == job.settings.shards - 1 and len(job.targets) and not crashes.is_hopeless
         aliases = to_rows(tables["aliases"])
@@ -127,19 +129,19 @@ class Shard:
 
     async def _run(self) -> None:
         prober, agents, came_at = self.prober, 0, self.prober.now
-        while not self._liaison.informed or (
+        while not self._keeper_client.informed or (
             agents < len(self._job.vantages)
             and prober.now < came_at + (GATHER_S if agents else DESERTED_S)
         ):
             await prober.sleep(TICK_S)
-            if len(self._lessor.alive) > agents or not (agents or self._may_probe):
-                agents, came_at = len(self._lessor.alive), prober.now
+            if len(self._lease_issuer.alive) > agents or not (agents or self._may_probe):
+                agents, came_at = len(self._lease_issuer.alive), prober.now
         await self.plan.run()
 
     async def _linger(self) -> None:
         """An agent that returns while any shard is still tracing gets its paths from all."""
         await self._tracing
-        while await self.plan.catch_up() and not self._liaison.has_heard_all:
+        while await self.plan.catch_up() and not self._keeper_client.has_heard_all:
             await self.prober.sleep(LINGER_S)
 
     def tick(self, now: float, has_time: Callable[[], bool] = lambda: True) -> None:
@@ -151,10 +153,10 @@ class Shard:
             if not (tasks.ready and has_time()):
                 break
         gap_s = now - self._ticked_at
-        self._lessor.note_pace(gap_s, is_behind=self._was_busy or gap_s > LATE_TICK_S)
+        self._lease_issuer.note_pace(gap_s, is_behind=self._was_busy or gap_s > LATE_TICK_S)
         self._ticked_at, self._was_busy = now, self.busy
         has_probes = self._may_probe and self.prober.waiting > 0
-        self._lessor.note_need(has_probes or not self._index, now + self._ahead_s)
+        self._lease_issuer.note_need(has_probes or not self._index, now + self._ahead_s)
 
     @property
     def busy(self) -> bool:
@@ -163,7 +165,7 @@ class Shard:
     def booking(self, now: float, authority_until: float) -> Booking | None:
         """For the calendar, after each tick. Hand the answer to `lease` before asking again."""
         self._may_probe = now < authority_until
-        is_awake = now + self._ahead_s >= self._lessor.awake_at
+        is_awake = now + self._ahead_s >= self._lease_issuer.awake_at
         may_claim = self._may_probe and is_awake and len(self._notebook) < MOST_UNSAVED
         return self.prober.booking(now + self._ahead_s, may_claim)
 
@@ -171,34 +173,34 @@ class Shard:
         self.prober.lease(slots, now + self._ahead_s, authority_until + self._ahead_s)
 
     def receive(self, ask: Ask, send: Callable[[Grant], None], now: float) -> None:
-        self.prober.deliver(*self._lessor.receive(ask, send, now + self._ahead_s))
+        self.prober.deliver(*self._lease_issuer.receive(ask, send, now + self._ahead_s))
 
     def dispatch(self, now: float) -> None:
         """Send the Grants that are due. Call after every `tick` and `lease`."""
-        self._lessor.dispatch(now + self._ahead_s)
+        self._lease_issuer.dispatch(now + self._ahead_s)
 
     def take_findings(self) -> Findings | None:
         """The next batch. Save it, call `mark_saved`, and only then take another."""
-        self._lessor.cut()
+        self._lease_issuer.cut()
         self._noted_at, self._taken_at = self._taken_at, self.prober.now
         findings, rows = self._notebook.take()
         if not findings:
-            self._lessor.mark_saved()  # results that make no finding have nothing to wait for
+            self._lease_issuer.mark_saved()  # results that make no finding have nothing to wait for
             return None
         self._saving = rows
         return findings
 
     def mark_saved(self) -> None:
-        self._lessor.mark_saved()
-        self._liaison.announce(self._saving or {}, self._noted_at)
+        self._lease_issuer.mark_saved()
+        self._keeper_client.announce(self._saving or {}, self._noted_at)
         self._saving = None
 
     def report(self, now: float) -> Report:
         """For the keeper, every REPORT_S, or at once after Advice that is not `current`."""
-        return self._liaison.report(traced=self._tracing.done and self._is_saved)
+        return self._keeper_client.report(traced=self._tracing.done and self._is_saved)
 
     def follow(self, advice: Advice, now: float) -> None:
-        self._liaison.follow(advice)
+        self._keeper_client.follow(advice)
         if self._aliasing:
             self._aliasing.follow(advice)
 
@@ -209,8 +211,15 @@ class Shard:
     @property
     def done(self) -> bool:
         """All work is finished and saved, and the agents have been told so."""
-        aliased = self._aliasing is None or (self._liaison.has_heard_all and self._aliasing.idle)
-        return self._lingering.done and aliased and self._is_saved and not self._lessor.unsaved_acks
+        aliased = self._aliasing is None or (
+            self._keeper_client.has_heard_all and self._aliasing.idle
+        )
+        return (
+            self._lingering.done
+            and aliased
+            and self._is_saved
+            and not self._lease_issuer.unsaved_acks
+        )
 
     def status(self, now: float) -> ShardStatus:
         prober, progress, counted = self.prober, self.plan.progress(), self._counted
@@ -227,11 +236,15 @@ class Shard:
             probes=prober.sent,
             probes_per_s=(prober.sent - counted[0][1]) / max(now - counted[0][0], TICK_S),
             waiting=prober.waiting,
-            agents=[names[vantage] for vantage in self._lessor.alive if not self._lessor.rests],
-            counters=dict(self._lessor.counters + self._liaison.counters)
+            agents=[
+                names[vantage]
+                for vantage in self._lease_issuer.alive
+                if not self._lease_issuer.rests
+            ],
+            counters=dict(self._lease_issuer.counters + self._keeper_client.counters)
             | {f"probes_{step}": count for step, count in prober.counters.items()},
-            hottest=self._liaison.loads,
-            flapping=[names[vantage] for vantage in self._lessor.flapping],
+            hottest=self._keeper_client.loads,
+            flapping=[names[vantage] for vantage in self._lease_issuer.flapping],
             passes=progress.passes,
             blind=[names[vantage] for vantage in progress.blind],
             deaf=[names[vantage] for vantage in prober.gauges.deaf(now + self._ahead_s)],

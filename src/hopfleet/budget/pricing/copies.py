@@ -12,8 +12,8 @@ from typing import TypeAlias
 
 from msgspec import structs
 
-from hopfleet.budget.pricing.outlook import Outlook
 from hopfleet.budget.pricing.requests import Request
+from hopfleet.budget.pricing.responder_estimate import ResponderEstimate
 from hopfleet.core.addresses import Address
 from hopfleet.core.probes import LONG_LOOK, MAX_HOP_LIMIT, Outcome, Result
 from hopfleet.core.tasks import Task
@@ -28,8 +28,8 @@ Turn: TypeAlias = list[Result]  # one of a loop, in order; empty if the flow doe
 
 
 class Copies:
-    def __init__(self, prober: Prober, outlook: Outlook) -> None:
-        self._prober, self._outlook = prober, outlook
+    def __init__(self, prober: Prober, responder_estimate: ResponderEstimate) -> None:
+        self._prober, self._responder_estimate = prober, responder_estimate
         self._counts: dict[Address, dict[int, int]] = {}  # by the target of a climb, and by id
         # By prefix: the hop to climb from, or the most copies on a way that does not loop.
         self._suspect: dict[bytes, int] = {}
@@ -58,7 +58,7 @@ class Copies:
             return False
         if request.step == "meaning":  # a climb may be waiting for it
             return False
-        entries = self._entries.get(self._outlook.origin(flow))
+        entries = self._entries.get(self._responder_estimate.origin(flow))
         first = (
             entries.get(flow.vantage, 1) if entries else self._suspect.get(prefix, MAX_HOP_LIMIT)
         )
@@ -111,7 +111,7 @@ class Copies:
                 top, before = hop, met[result.responder, result.quoted_hop_limit]
                 has_grown = before and counts.get(result.id, 0) > counts.get(before[0].id, 0)
                 if has_grown:
-                    origin = self._outlook.origin(flow)
+                    origin = self._responder_estimate.origin(flow)
                     self._entries.setdefault(origin, {})[flow.vantage] = before[0].hop_limit
                 if has_grown or len(before) > 1:
                     turn = [flow.results[h + 1] for h in range(before[0].hop_limit, hop)]

@@ -16,8 +16,8 @@ from typing import TypeAlias
 
 from msgspec import structs
 
-from hopfleet.budget.pricing.outlook import SURE, Outlook
 from hopfleet.budget.pricing.requests import Request, expired_from, toward
+from hopfleet.budget.pricing.responder_estimate import SURE, ResponderEstimate
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import ALIAS, LATE_S
 from hopfleet.core.findings import NO_PREFIX, RECHECK
@@ -40,8 +40,8 @@ _Last: TypeAlias = (
 
 
 class Discovery:
-    def __init__(self, outlook: Outlook) -> None:
-        self._outlook, self._part = outlook, FIRST_PART
+    def __init__(self, responder_estimate: ResponderEstimate) -> None:
+        self._responder_estimate, self._part = responder_estimate, FIRST_PART
         self._needed: set[int] = set()  # prefixes, where that has shown
         self._uneven: set[tuple[bytes, int]] = set()  # where a flow has taken several ways
         # By address, and the router or vantage past which nothing was held: until when that counts.
@@ -162,7 +162,7 @@ class Discovery:
     def take_hop(self, flow: Flow, hop: int) -> None:
         """A Time Exceeded."""
         if (furthest := self._furthest.get(toward(flow))) is not None:
-            last = self._outlook.last_before(flow, hop)
+            last = self._responder_estimate.last_before(flow, hop)
             for key, hops in filter(None, [(_key(flow), hop), last]):
                 furthest[key] = max(furthest.get(key, 0), hops)
 
@@ -181,7 +181,7 @@ class Discovery:
         is_scouted = self._scouted.get(flow.target, 0.0) > self._now
         if unheard := self._unheard.get(flow.target):
             is_scouted &= _speak_for(unheard, flow)
-        is_own = self._outlook.is_listed(last[0]) or (
+        is_own = self._responder_estimate.is_listed(last[0]) or (
             is_scouted and toward(flow) not in self._needed
         )
         return flow.target + (last[0] if is_own else _UNLISTED)
@@ -222,7 +222,7 @@ class Discovery:
         self._furthest = {prefix: self._furthest[prefix] for prefix in busy & self._furthest.keys()}
 
     def _most_beside(self, request: Request) -> float:
-        flow, is_dear = request.flow, self._outlook.dear_refuser(request)
+        flow, is_dear = request.flow, self._responder_estimate.dear_refuser(request)
         is_open = not (is_dear or toward(flow) in self._needed)
         named = sum([chance for a, chance in request.footprint if a and a != flow.target])
         is_sure = is_open and named >= SURE and not _has_fallen_silent(flow)
@@ -240,7 +240,7 @@ class Discovery:
 
     def _most(self, flow: Flow, router: Address | None = None) -> int:
         part = FIRST_PART if flow.prefix == NO_PREFIX else self._part  # a user waits for those
-        return max(int(part * self._outlook.burst_toward(flow, router)), 1)
+        return max(int(part * self._responder_estimate.burst_toward(flow, router)), 1)
 
     def _held_at(self, address: Address) -> list[Request]:
         sent = self._sent[address] = list(filter(self._may_be_held, self._sent.get(address, ())))
@@ -256,7 +256,7 @@ class Discovery:
         return is_open and not self._falls_short(request, self._last_before(request))
 
     def _last_before(self, request: Request) -> _Last:
-        return self._outlook.last_before(request.flow, request.hop_limit)
+        return self._responder_estimate.last_before(request.flow, request.hop_limit)
 
     def _may_stray(self, flow: Flow) -> bool:
         """Behind a per-packet balancer, a probe can take a shorter way than its flow has shown.
@@ -266,7 +266,7 @@ class Discovery:
         return bool(self._uneven) and flow.prefix != NO_PREFIX and self._way(flow) in self._uneven
 
     def _way(self, flow: Flow) -> tuple[bytes, int]:
-        return self._outlook.origin(flow), flow.vantage
+        return self._responder_estimate.origin(flow), flow.vantage
 
     def _falls_short(self, request: Request, last: _Last) -> bool:
         """How far other flows came says nothing, since this one's branch may be much shorter."""

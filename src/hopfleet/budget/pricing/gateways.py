@@ -9,7 +9,7 @@ many small origins, so the errors of one without a sample are charged as the lat
 from collections import Counter, defaultdict, deque
 from dataclasses import replace
 
-from hopfleet.budget.pricing.outlook import LAN_BYTES, Outlook
+from hopfleet.budget.pricing.responder_estimate import LAN_BYTES, ResponderEstimate
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import shadow
 from hopfleet.core.findings import NO_PREFIX, Purpose
@@ -25,8 +25,10 @@ _BEHIND = b"\xffbehind"  # with a router's address, a name for what lies right b
 
 
 class Gateways:
-    def __init__(self, prober: Prober, outlook: Outlook, targets: Targets) -> None:
-        self._prober, self._outlook, self._targets = prober, outlook, targets
+    def __init__(
+        self, prober: Prober, responder_estimate: ResponderEstimate, targets: Targets
+    ) -> None:
+        self._prober, self._responder_estimate, self._targets = prober, responder_estimate, targets
         self._errors: Counter[bytes] = Counter()  # by origin and kind, like the routers found
         self._found: defaultdict[bytes, deque[Address | None]] = defaultdict(
             lambda: deque(maxlen=KEPT_SAMPLES)
@@ -41,10 +43,10 @@ class Gateways:
         sender = error.responder
         if flow.prefix == NO_PREFIX or not sender or sender[:LAN_BYTES] != flow.target[:LAN_BYTES]:
             return None
-        if self._outlook.is_listed(sender):
+        if self._responder_estimate.is_listed(sender):
             return None
         is_host = sender == flow.target
-        self._errors[kind := self._outlook.origin(flow) + bytes([is_host])] += 1
+        self._errors[kind := self._responder_estimate.origin(flow) + bytes([is_host])] += 1
         count = self._errors[kind]
         is_due = not count % (FIRST_STEP if count <= FIRST_STEP * KEPT_SAMPLES else LATER_STEP)
         is_due |= count == 1
@@ -81,7 +83,7 @@ class Gateways:
         names: list[Address] = []
         for each in flow, other:
             await self._expire(each, hop - 1)
-            if not (before := self._outlook.last_before(each, hop)):
+            if not (before := self._responder_estimate.last_before(each, hop)):
                 return names[0] if names else None
             names.append(_BEHIND + before[0])
         one, two = (each.results[hop - 1].reply_hop_limit for each in (flow, other))
@@ -98,7 +100,7 @@ class Gateways:
     async def _expire(self, flow: Flow, hop: int) -> Address | None:
         result = await self._prober.probe(flow, hop, (), ("gateway",)) if hop > 0 else None
         is_hop = result and result.outcome is Outcome.TIME_EXCEEDED
-        return self._outlook.spender(flow, result) if result and is_hop else None
+        return self._responder_estimate.spender(flow, result) if result and is_hop else None
 
     def _other(self, prefix: int) -> int:
         """The bits to change for another address. ::1 must not become the routers' anycast."""

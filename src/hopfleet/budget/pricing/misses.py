@@ -11,8 +11,8 @@ from dataclasses import dataclass, field, replace
 from hopfleet.budget.pricing.agenda import Agenda
 from hopfleet.budget.pricing.booker import Booker
 from hopfleet.budget.pricing.gauges import DEAF_PROBES, Gauges
-from hopfleet.budget.pricing.outlook import Outlook
 from hopfleet.budget.pricing.requests import Request
+from hopfleet.budget.pricing.responder_estimate import ResponderEstimate
 from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.bookings import ALIAS, BEYOND, LIVE, Miss
 from hopfleet.core.probes import Outcome, Result, distance_of
@@ -52,8 +52,10 @@ class _Hearing:
 
 
 class Misses:
-    def __init__(self, booker: Booker, gauges: Gauges, outlook: Outlook) -> None:
-        self._booker, self._gauges, self._outlook = booker, gauges, outlook
+    def __init__(
+        self, booker: Booker, gauges: Gauges, responder_estimate: ResponderEstimate
+    ) -> None:
+        self._booker, self._gauges, self._responder_estimate = booker, gauges, responder_estimate
         self.twins: list[Request] = []  # for the dispatcher to take
         self._hearing: defaultdict[int, _Hearing] = defaultdict(_Hearing)
         self._vain: defaultdict[Address, float] = defaultdict(float)  # twins, by identity
@@ -109,7 +111,7 @@ class Misses:
 
     def _confirm(self, probe_id: int, last: Request, reply: Result) -> None:
         """A probe that left after the `last` may yet draw a late error."""
-        router = self._outlook.spender(last.flow, reply)
+        router = self._responder_estimate.spender(last.flow, reply)
         for request in self.forget(probe_id):
             if router and request.slot <= last.slot:
                 self._vain.pop(self._gauges.identities.get(router, router), None)
@@ -122,12 +124,12 @@ class Misses:
             chance = sum(c for a, c in request.footprint if a and self._gauges.are_one(a, address))
         if chance <= PROBABLE and (flow.vantage, hop) in self._nameless:
             chance, address = 1.0, self._nameless[flow.vantage, hop]
-        if refuser := self._outlook.refuser_of(request):
+        if refuser := self._responder_estimate.refuser_of(request):
             chance, address = 1.0, refuser
             request.flags |= BEYOND
         if not address or chance < SUSPECT or request.flags & (ALIAS | LIVE):
             return
-        if not self._outlook.may_have_dropped(request, address):
+        if not self._responder_estimate.may_have_dropped(request, address):
             return
         if chance > PROBABLE:
             self._tell(request, address, bool(request.flags & BEYOND), is_sure=False)
@@ -144,7 +146,9 @@ class Misses:
         twin.step = "twin"
         twin.flow = replace(flow, rank=-1, results=dict(flow.results))  # ahead of a flood
         twin.hop_limit, twin.wait_s, twin.footprint = hop, request.wait_s, ((address, 1.0),)
-        twin.streams, twin.flags = self._outlook.sort(flow, hop, twin.footprint, ("twin",))
+        twin.streams, twin.flags = self._responder_estimate.sort(
+            flow, hop, twin.footprint, ("twin",)
+        )
         twin.flags |= request.flags & BEYOND
         self.twins.append(twin)
 

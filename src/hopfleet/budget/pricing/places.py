@@ -8,8 +8,8 @@ another length may meet the router, and beyond, until its prefix has shown that 
 from collections import Counter
 
 from hopfleet.budget.pricing.gauges import Gauges
-from hopfleet.budget.pricing.outlook import Outlook
 from hopfleet.budget.pricing.requests import Request, toward
+from hopfleet.budget.pricing.responder_estimate import ResponderEstimate
 from hopfleet.core.blocklist import Blocklist
 from hopfleet.core.bookings import LATE_S, Chances
 from hopfleet.core.job import Job, Router
@@ -86,8 +86,10 @@ class Place:
 
 
 class Places:
-    def __init__(self, prober: Prober, gauges: Gauges, outlook: Outlook) -> None:
-        self._prober, self._gauges, self._outlook = prober, gauges, outlook
+    def __init__(
+        self, prober: Prober, gauges: Gauges, responder_estimate: ResponderEstimate
+    ) -> None:
+        self._prober, self._gauges, self._responder_estimate = prober, gauges, responder_estimate
         self.released: list[Request] = []  # for the dispatcher to take
         self._places: list[Place] = []
         self._searches: dict[tuple[Place, Way], Task[None]] = {}
@@ -125,7 +127,7 @@ class Places:
 
     def _on_way(self, flow: Flow) -> list[tuple[Place, Way]]:
         places = [place for place in self._places if flow.target in place.toward]
-        return [(place, (flow.vantage, self._outlook.origin(flow))) for place in places]
+        return [(place, (flow.vantage, self._responder_estimate.origin(flow))) for place in places]
 
     async def _release(self, request: Request, search: Task[None]) -> None:
         await search

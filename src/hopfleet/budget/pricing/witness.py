@@ -10,8 +10,8 @@ from hopfleet.budget.pricing.discovery import DISCOVERY_S, Discovery
 from hopfleet.budget.pricing.gateways import Gateways
 from hopfleet.budget.pricing.gauges import Gauges
 from hopfleet.budget.pricing.misses import Misses
-from hopfleet.budget.pricing.outlook import SURE, Outlook
 from hopfleet.budget.pricing.requests import Request, is_late_refusal, spender
+from hopfleet.budget.pricing.responder_estimate import SURE, ResponderEstimate
 from hopfleet.budget.pricing.shadows import Shadows
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import ALIAS, COPY, LATE_S, NO_CLAIM, shadow
@@ -30,14 +30,14 @@ class Witness:
         self,
         booker: Booker,
         gauges: Gauges,
-        outlook: Outlook,
+        responder_estimate: ResponderEstimate,
         discovery: Discovery,
         now: float,
         gateways: Gateways | None = None,
     ) -> None:
         self._discovery, self._gateways = discovery, gateways
-        self._booker, self._gauges, self._outlook = booker, gauges, outlook
-        self._misses = Misses(booker, gauges, outlook)
+        self._booker, self._gauges, self._responder_estimate = booker, gauges, responder_estimate
+        self._misses = Misses(booker, gauges, responder_estimate)
         self.repeats = self._misses.twins  # for the dispatcher to take
         self._forget_at, self._shadows = now, Shadows()
         self._silent: Agenda[tuple[int, bool, Request]] = Agenda()
@@ -53,8 +53,10 @@ class Witness:
                 continue
             if not self._tell_silence(request, now, is_new):
                 self._silent.add(now + LATE_S, (probe_id, False, request))
-        if diverted := self._outlook.diverted:
-            self._outlook.diverted = {origin: at for origin, at in diverted.items() if at > now}
+        if diverted := self._responder_estimate.diverted:
+            self._responder_estimate.diverted = {
+                origin: at for origin, at in diverted.items() if at > now
+            }
         if now >= self._forget_at:
             self._forget_at = now + MEMORY_S
             self._unanswered = ({}, self._unanswered[0])
@@ -63,12 +65,12 @@ class Witness:
             self._misses.fade()
             self._shadows.fade()
             self._gauges.fade()
-            self._outlook.fade()
+            self._responder_estimate.fade()
 
     def take(self, request: Request, result: Result, now: float) -> None:
         """Call before the result goes into its flow."""
         flow, twin = request.flow, request.flow.results.get(result.hop_limit)
-        router, request.is_twin = self._outlook.spender(flow, result), twin is not None
+        router, request.is_twin = self._responder_estimate.spender(flow, result), twin is not None
         self._gauges.take(flow, result, router, now)
         self._misses.take(request, result, router)
         if result.outcome is Outcome.UNANSWERED:
@@ -83,20 +85,20 @@ class Witness:
         payer = self._payer(flow, result, router) if is_refused else router
         self._tell(request, payer, is_refused, *back)
         if is_refused:
-            self._outlook.take_refusal(flow, result)
+            self._responder_estimate.take_refusal(flow, result)
             if result.code == ADDRESS_UNREACHABLE:
                 self._take_failure(flow, result, payer)
         self._discovery.release(request)
         if not router:
-            self._outlook.take_passage(request, is_answered=True)
+            self._responder_estimate.take_passage(request, is_answered=True)
             self._discovery.take_passage(request)
             if (last := self._shadows.take_host(flow, result)) and last.responder:
                 self._take_last_hop(flow, last.responder)
         if router and not (request.footprint and request.footprint[0][0] == router):
             self._watch_for_overrun(router, request)
-            self._outlook.take_reply(request, router)
+            self._responder_estimate.take_reply(request, router)
         if router and is_hop and not request.flags & ALIAS:
-            self._outlook.take_hop(flow, result)
+            self._responder_estimate.take_hop(flow, result)
             self._discovery.take_hop(flow, request.hop_limit)
             if twin and twin.responder not in (None, result.responder):
                 self._discovery.take_wavering(flow)
@@ -112,14 +114,14 @@ class Witness:
         self._gauges.take_late(vantage, result)
         self._misses.forget(result.id)
         request, refused = self._forget(result), is_late_refusal(result)
-        if router := spender(result, self._outlook.is_router(result.target)):
+        if router := spender(result, self._responder_estimate.is_router(result.target)):
             self._answered_late.add(result.id)
             self._gauges.count(router, vantage)
         if request and refused:
             router = self._payer(request.flow, result, router)
         if request and result.code == ADDRESS_UNREACHABLE:
             self._take_failure(request.flow, result, router)
-            self._outlook.take_refusal(
+            self._responder_estimate.take_refusal(
                 request.flow, structs.replace(result, outcome=Outcome.UNREACHABLE)
             )
         if request and router:
@@ -129,23 +131,23 @@ class Witness:
         return request.flow if request else None
 
     def take_copy(self, vantage: int, result: Result) -> None:
-        if router := spender(result, self._outlook.is_router(result.target)):
+        if router := spender(result, self._responder_estimate.is_router(result.target)):
             self._booker.answers.append((COPY, router, vantage, False, 0.0, 0, 0))
 
     def _take_last_hop(self, flow: Flow, router: Address) -> None:
         identity = self._gauges.identities.get(router, router)
-        self._shadows.take_last_hop(identity, self._outlook.origin(flow))
+        self._shadows.take_last_hop(identity, self._responder_estimate.origin(flow))
 
     def _watch_for_overrun(self, router: Address, request: Request) -> None:
         """The calendar will hear of it only a round trip later."""
-        budget, slot = self._outlook.usual, request.slot
+        budget, slot = self._responder_estimate.usual, request.slot
         identity = self._gauges.identities.get(router, router)
         latest = self._unnamed[identity, moment := int(slot * budget.rate / budget.burst)]
-        latest.append(self._outlook.origin(request.flow))
+        latest.append(self._responder_estimate.origin(request.flow))
         before = self._unnamed.get((identity, moment - 1), [])
         if len(latest) + len(before) >= max(2 * budget.burst - 1, FLOOD):
             self._booker.halt(until=slot + REST_S)
-            self._outlook.diverted |= dict.fromkeys(before + latest, slot + DIVERTED_S)
+            self._responder_estimate.diverted |= dict.fromkeys(before + latest, slot + DIVERTED_S)
         elif len(latest) > budget.burst:
             self._booker.halt(until=slot)
 
@@ -164,11 +166,11 @@ class Witness:
 
     def _tell_silence(self, request: Request, now: float, is_new: bool) -> bool:
         """A router that is never heard may have spent a token on it. Whether it could be told."""
-        flow, hop, outlook = request.flow, request.hop_limit, self._outlook
-        origin, last = outlook.origin(flow), outlook.last_before(flow, hop)
+        flow, hop, responder_estimate = request.flow, request.hop_limit, self._responder_estimate
+        origin, last = responder_estimate.origin(flow), responder_estimate.last_before(flow, hop)
         if is_new:
             self._discovery.take_silence(request)
-            outlook.take_passage(request, is_answered=False)
+            responder_estimate.take_passage(request, is_answered=False)
         if is_new and not self._shadows.is_spent(request, *(last or ())[:1], origin):
             self._tell(request, None, False)
         elif last:
@@ -187,7 +189,7 @@ class Witness:
         rtt_ms: float = 0.0,
         reply_hop_limit: int = 0,
     ) -> None:
-        self._outlook.count(request, router, refused)
+        self._responder_estimate.count(request, router, refused)
         flow = request.flow
         flow_hop = hash((flow.vantage, flow.prefix, flow.key)) + request.hop_limit
         back = rtt_ms / 2000, reply_hop_limit, flow_hop

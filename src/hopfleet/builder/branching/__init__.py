@@ -1,4 +1,4 @@
-"""What the builder learns of balancers' branches, with which a reader widens a spine.
+"""What the builder learns of balancers' branches, with which a reader widens a reference path.
 
 `nodes` groups the addresses that forward alike, and `maps.arcs` the links between two such groups.
 `steps` finds the arcs that each tree took, `diamonds` what one tree's steps say about another's,

@@ -1,4 +1,5 @@
-"""The builder's part: from an index of spines, links and replies to one that has branches."""
+"""The builder's part: from an index of reference paths, links and replies to one that has
+branches."""
 
 from concurrent.futures import Executor
 from dataclasses import replace

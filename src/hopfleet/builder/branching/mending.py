@@ -1,5 +1,5 @@
-"""Spines that stop short, where the planner lost a step with a late change of aliases, or took
-the end of a shorter flow behind a per-packet balancer for this one's."""
+"""Reference paths that stop short, where the planner lost a step with a late change of aliases, or
+took the end of a shorter flow behind a per-packet balancer for this one's."""
 
 import numpy as np
 
@@ -81,7 +81,8 @@ def _likeliest(index: ix.Index, flows: Array, places: Array) -> tuple[Array, Arr
 
 
 def _entered(index: ix.Index, written: Array, trees: Array, arcs: Array) -> Array:
-    """An address at the far end of each arc, if possible one that its tree's spines go on from."""
+    """An address at the far end of each arc, if possible one that its tree's reference paths go on
+    from."""
     owners, rows = rows_under(index.bundles.key, arcs)
     address = ix.low(index.bundles.key[rows])
     goes_on = find(written, ix.pair_key(trees[owners], address)) != NONE

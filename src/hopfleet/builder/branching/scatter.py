@@ -1,5 +1,6 @@
-"""Behind per-packet branches of unequal length, no two replies need come from one way, so a spine
-is easily mixed. But each reply shows that its sender can lie so far past the balancer."""
+"""Behind per-packet branches of unequal length, no two replies need come from one way, so a
+reference path is easily mixed. But each reply shows that its sender can lie so far past the
+balancer."""
 
 import numpy as np
 

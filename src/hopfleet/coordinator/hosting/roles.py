@@ -16,13 +16,13 @@ from typing import Any, NoReturn
 from hopfleet.budget.keeper.identifier import needs_new_identifier
 from hopfleet.budget.keeper.keeper import FOLLOWED, RESOLVE_S, Keeper
 from hopfleet.budget.keeper.reports import Advice
+from hopfleet.control.role_lease import TERM_S, Vacancy, vouch
 from hopfleet.control.store import ControlStore
-from hopfleet.control.tenure import TERM_S, Vacancy, vouch
 from hopfleet.coordinator import calls
 from hopfleet.coordinator.catalogue import Catalogue
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.detours import Route
-from hopfleet.coordinator.hosting.mandate import Mandate, stop
+from hopfleet.coordinator.hosting.lease_renewal import LeaseRenewal, stop
 from hopfleet.coordinator.hosting.monitoring import monitor
 from hopfleet.coordinator.processes import Died, ForkServer, Helper
 from hopfleet.coordinator.rounds.chores import last_map, saved_job
@@ -115,7 +115,7 @@ async def run_role(config: Config, replica: str, duty: Duty, vacancy: Vacancy, r
 
 class _Role:
     planner: Shard | Keeper
-    mandate: Mandate
+    lease_renewal: LeaseRenewal
     job: Job
 
     def __init__(self, config: Config, replica: str, duty: Duty, vacancy: Vacancy) -> None:
@@ -142,19 +142,23 @@ class _Role:
         reserved = reserve(address)
         address = join_address(split_address(address)[0], reserved.getsockname()[1])
         self.seat = Seat(self.replica, address, self.duty.round, run)
-        self.mandate = Mandate(self.config, self.seat, self.duty)
-        await self.mandate.claim(self.vacancy, await self.store.highest())
+        self.lease_renewal = LeaseRenewal(self.config, self.seat, self.duty)
+        await self.lease_renewal.claim(self.vacancy, await self.store.highest())
         self.server.revoke(self.store.leaked)
         began = monotonic()
         self.job = await self._load_job()
-        model = await Catalogue(self.store).model(self.mandate.state.manifest)
+        model = await Catalogue(self.store).model(self.lease_renewal.state.manifest)
         is_cached = self.config.worker is not None
         loops = await self.start(await last_map(self.store, model, self.held, is_cached=is_cached))
         gc.freeze()
         self.server.handle(calls.LEAVE, self._leave)
         await self.server.listen(address)
-        log.info("ready in epoch %d after %.1f s", self.mandate.tenure.epoch, monotonic() - began)
-        self._pulse = asyncio.create_task(self.mandate.pulse())
+        log.info(
+            "ready in epoch %d after %.1f s",
+            self.lease_renewal.role_lease.epoch,
+            monotonic() - began,
+        )
+        self._pulse = asyncio.create_task(self.lease_renewal.pulse())
         tasks = list(map(asyncio.create_task, (self._revise(), self._collect(), *loops)))
         ended, _ = await asyncio.wait([self._torn, *tasks], return_when=asyncio.FIRST_COMPLETED)
         self.server.close()
@@ -207,7 +211,7 @@ class _Role:
         """A planner's vantages, targets and ties are fixed. Return if they change, for another."""
         is_keeper = isinstance(self.planner, Keeper)
         while True:
-            if (revision := self.mandate.state.revision) != self.mandate.revision:
+            if (revision := self.lease_renewal.state.revision) != self.lease_renewal.revision:
                 before, self.job = self.job, await self._load_job()
                 if self.job.vantages != before.vantages:
                     return log.info("stopping: there are new vantages")
@@ -218,7 +222,7 @@ class _Role:
                 if self.monitors(self.job) != self.monitors(before):
                     return log.info("stopping: monitoring was turned on or off")
                 self.planner.revise(self.job)
-                self.mandate.revision = revision
+                self.lease_renewal.revision = revision
             await asyncio.sleep(REPORT_S)
 
 
@@ -226,14 +230,14 @@ class _KeeperRole(_Role):
     planner: Keeper
 
     async def start(self, previous: Path | None) -> list[Coroutine[Any, Any, None]]:
-        duty, epoch, role = self.duty, self.mandate.tenure.epoch, self.vacancy.role
-        self._office, claiming = self.mandate, None
+        duty, epoch, role = self.duty, self.lease_renewal.role_lease.epoch, self.vacancy.role
+        self._office, claiming = self.lease_renewal, None
         if role in KEEPERS:
-            self._office = Mandate(self.config, self.seat, duty)
+            self._office = LeaseRenewal(self.config, self.seat, duty)
             claiming = asyncio.create_task(self._office.claim(None, await self.store.highest()))
         if duty.standby:
             saved: Iterable[Findings] = ()
-            if self.mandate.state.phase is Phase.SEALED:  # no map has the round's limits yet
+            if self.lease_renewal.state.phase is Phase.SEALED:  # no map has the round's limits yet
                 saved = (await self.store.read(duty.round % STANDBY)).only(["identities", "limits"])
         else:
             await self._take_log()
@@ -246,7 +250,9 @@ class _KeeperRole(_Role):
     async def _take_log(self) -> ShardLog:
         """It follows the shards' own, and keeps the epoch if the control store is lost."""
         index = max(self.place, self.duty.shards)
-        return await self.store.take_over(self.duty.round, index, self.mandate.tenure.epoch)
+        return await self.store.take_over(
+            self.duty.round, index, self.lease_renewal.role_lease.epoch
+        )
 
     async def note_crash(self, error: Exception) -> None:
         own, saved = await self._take_log(), await self.store.read(self.duty.round)
@@ -276,7 +282,7 @@ class _KeeperRole(_Role):
 
     def _book(self, post: calls.RoundBooking, _: Peer) -> Slots:
         self.check_round(post.round)
-        until = min(self.mandate.authority_until, self._office.tenure.authority_until)
+        until = min(self.lease_renewal.authority_until, self._office.role_lease.authority_until)
         with self.updating():
             return self.planner.book(post.booking, monotonic(), until)
 
@@ -308,7 +314,7 @@ class _ShardRole(_Role):
     _sink: FleetSink | None = None
 
     async def start(self, previous: Path | None) -> list[Coroutine[Any, Any, None]]:
-        duty, index, epoch = self.duty, self.place - 1, self.mandate.tenure.epoch
+        duty, index, epoch = self.duty, self.place - 1, self.lease_renewal.role_lease.epoch
         self._log = None if duty.standby else await self.store.take_over(duty.round, index, epoch)
         saved = without_barred(self._log.saved if self._log else (), self.job)
         self.planner = Shard(
@@ -323,7 +329,7 @@ class _ShardRole(_Role):
         self.server.handle(calls.SHARD_IDENTITIES, self._identities)
         self.server.handle(calls.TRACE, self._trace)
         loops = [self._plan(), self._save(), self._call(self._book), self._call(self._consult)]
-        if self.mandate.state.manifest and self.monitors(self.job):
+        if self.lease_renewal.state.manifest and self.monitors(self.job):
             office = calls.Office(duty.round, self.vacancy.role, epoch)
             self._sink = FleetSink(self.config, self.replica, office)
         if previous and self._sink:
@@ -337,7 +343,9 @@ class _ShardRole(_Role):
     async def note_crash(self, error: Exception) -> None:
         """As a new writer, since the fate of its last batch may be unknown."""
         index = self.place - 1
-        shard = await self.store.take_over(self.duty.round, index, self.mandate.tenure.epoch)
+        shard = await self.store.take_over(
+            self.duty.round, index, self.lease_renewal.role_lease.epoch
+        )
         saved, job = list(shard.saved.only(crashes.TABLES)), await self._load_job()
         await shard.save(crashes.Crashes(job, index, saved).record(error))
 
@@ -346,7 +354,7 @@ class _ShardRole(_Role):
         return await last_map(self.store, earlier, held, is_cached=self.config.worker is not None)
 
     def _is_in_office(self) -> bool:
-        return monotonic() < self.mandate.tenure.held_until
+        return monotonic() < self.lease_renewal.role_lease.held_until
 
     def _receive(self, ask: Ask, send: Callable[[Grant], None]) -> None:
         with self.updating():
@@ -368,15 +376,15 @@ class _ShardRole(_Role):
     async def _identities(self, round: int, _: Peer) -> list[RouterLoad]:
         if self.place > 1:
             return []
-        if not (address := self.mandate.keeper):
+        if not (address := self.lease_renewal.keeper):
             raise Unavailable("the round has no keeper just now")
         with closing(self.route(address)) as keeper:
             return await keeper.call(calls.SHARD_IDENTITIES, round, REPORT_TIMEOUT_S)
 
     async def _trace(self, trace: calls.Trace, _: Peer) -> list[Result]:
-        if self.mandate.state.paused:
+        if self.lease_renewal.state.paused:
             raise Refused("the fleet is paused")
-        if self.mandate.state.unchecked:
+        if self.lease_renewal.state.unchecked:
             raise Refused("the fleet waits until its replicas' files have been read")
         if self._traces >= MAX_TRACES:
             raise Unavailable(f"{MAX_TRACES} live traces are running already")
@@ -402,7 +410,7 @@ class _ShardRole(_Role):
     async def _await_renewal(self) -> None:
         """To a shard that is cut off, its agents seem down. Its successor will know better."""
         until = monotonic() + TERM_S
-        while self.mandate.tenure.held_until < until:
+        while self.lease_renewal.role_lease.held_until < until:
             if not self._is_in_office():
                 raise Unavailable("the shard is cut off")
             await asyncio.sleep(TICK_S)
@@ -440,11 +448,11 @@ class _ShardRole(_Role):
     async def _call(self, talk: Callable[[Route], Coroutine[Any, Any, NoReturn]]) -> NoReturn:
         """Talk to whoever is the keeper."""
         while True:
-            if address := self.mandate.keeper:
+            if address := self.lease_renewal.keeper:
                 with closing(self.route(address)) as keeper:
                     async with asyncio.TaskGroup() as tasks:
                         talking = tasks.create_task(talk(keeper))
-                        while address == self.mandate.keeper:
+                        while address == self.lease_renewal.keeper:
                             await asyncio.sleep(REPORT_S)
                         talking.cancel()
             else:
@@ -454,7 +462,9 @@ class _ShardRole(_Role):
         while True:
             await self._ticked.wait()
             self._ticked.clear()
-            if booking := self.planner.booking(began := monotonic(), self.mandate.authority_until):
+            if booking := self.planner.booking(
+                began := monotonic(), self.lease_renewal.authority_until
+            ):
                 try:
                     slots = await keeper.call(
                         calls.BOOK, calls.RoundBooking(self.duty.round, booking)
@@ -463,7 +473,7 @@ class _ShardRole(_Role):
                     log.debug("no slots: %s", error)
                 else:
                     self._note_wait(1000 * (monotonic() - began))
-                    self.planner.lease(slots, monotonic(), self.mandate.authority_until)
+                    self.planner.lease(slots, monotonic(), self.lease_renewal.authority_until)
                     self._dispatch()
 
     def _note_wait(self, took_ms: float) -> None:

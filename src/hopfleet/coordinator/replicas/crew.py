@@ -15,7 +15,7 @@ from typing import NoReturn
 
 from msgspec.structs import replace
 
-from hopfleet.control.tenure import TERM_S, Vacancy
+from hopfleet.control.role_lease import TERM_S, Vacancy
 from hopfleet.coordinator import calls
 from hopfleet.coordinator.machines import this_machine
 from hopfleet.coordinator.replicas.placement import EARLY, REPLICAS, Host, misplaced, preferences

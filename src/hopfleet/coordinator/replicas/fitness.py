@@ -1,7 +1,7 @@
 """Whether a replica can do a role's work, and whether another would do it better.
 
-A tenure needs only the control store. The work also needs a disk that takes writes, a majority of
-the result store, and callers who get through in time. Replicas tell each other how they fare
+A role lease needs only the control store. The work also needs a disk that takes writes, a majority
+of the result store, and callers who get through in time. Replicas tell each other how they fare
 through the control store, which is the one thing that every holder reaches.
 """
 

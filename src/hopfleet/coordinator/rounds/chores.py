@@ -1,4 +1,4 @@
-"""A replica's long steps. Each runs in a process of its own, so that no tenure waits on it."""
+"""A replica's long steps. Each runs in a process of its own, so that no role lease waits on it."""
 
 import asyncio
 import logging

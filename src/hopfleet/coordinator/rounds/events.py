@@ -8,7 +8,7 @@ from collections import Counter
 from collections.abc import Callable, Collection, Sequence
 from typing import NoReturn
 
-from hopfleet.control.tenure import holders
+from hopfleet.control.role_lease import holders
 from hopfleet.coordinator import calls
 from hopfleet.coordinator.catalogue import Catalogue
 from hopfleet.coordinator.config import Config
@@ -32,7 +32,7 @@ log = logging.getLogger(__name__)
 
 
 class EventWriter:
-    """For one leader's tenure. `saved` holds only what a majority has.
+    """For one leader's role lease. `saved` holds only what a majority has.
 
     Snapshots that have lost only events show by an id that agents have `remembered`.
     """
@@ -129,7 +129,7 @@ class EventWriter:
         return saved.latest < self._remembered() < IDS_PER_S * time.time()
 
     async def _save(self, record: LogEntry) -> None:
-        """By way of `_write`, so that a failure ends the tenure and not only one call."""
+        """By way of `_write`, so that a failure ends the role lease and not only one call."""
         self._waiting.put_nowait((record, done := asyncio.get_running_loop().create_future()))
         await done
 

@@ -11,7 +11,7 @@ from typing import NoReturn, TypeVar
 
 from msgspec.structs import replace
 
-from hopfleet.control.tenure import Tenure, TenureLost
+from hopfleet.control.role_lease import RoleLease, RoleLeaseLost
 from hopfleet.coordinator.calls import CREW
 from hopfleet.coordinator.catalogue import Catalogue
 from hopfleet.coordinator.inputs import loading
@@ -56,10 +56,10 @@ log = logging.getLogger(__name__)
 
 
 class Leader:
-    """While its tenure lasts, its own copy of the state is the true one."""
+    """While its role lease lasts, its own copy of the state is the true one."""
 
-    def __init__(self, view: View, tenure: Tenure, children: ForkServer) -> None:
-        self._view, self._tenure, self._children = view, tenure, children
+    def __init__(self, view: View, role_lease: RoleLease, children: ForkServer) -> None:
+        self._view, self._role_lease, self._children = view, role_lease, children
         self._config, self._store = view.config, view.store
         self._catalogue = Catalogue(view.store)
         self._state = State()
@@ -73,7 +73,7 @@ class Leader:
     @property
     def leads(self) -> bool:
         """One that is cut off may never hear of its successor, but its authority runs out."""
-        return self._in_office and time.monotonic() < self._tenure.authority_until
+        return self._in_office and time.monotonic() < self._role_lease.authority_until
 
     @property
     def remembered_event(self) -> int:
@@ -167,7 +167,7 @@ class Leader:
             raise Refused(f"round {self._state.latest_round} is still running")
 
     def _paused(self, on: bool, state: State) -> State:
-        epoch = max(self._tenure.epoch, state.pause.epoch)
+        epoch = max(self._role_lease.epoch, state.pause.epoch)
         pause = Pause(epoch, state.pause.turn + 1, on, self._config.run)
         return replace(state, paused=on, pause=pause)
 
@@ -361,7 +361,7 @@ class Leader:
         """Save what a loader made of the state `before`, and say how the record must change."""
         try:
             for number, name in loaded.staged:
-                await self._store.adopt_job(number, name, self._tenure.epoch)
+                await self._store.adopt_job(number, name, self._role_lease.epoch)
         except OSError as error:
             raise HopfleetError(f"the job cannot be saved: {complaint(error)}") from None
         edit = await self._new_edition(before)
@@ -391,7 +391,7 @@ class Leader:
                 if self._state.round and self._state.round.unbuilt != round.unbuilt:
                     return  # a cancel waits for no builder, which may hang for hours
             manifest = building.result()
-        except (Fenced, TenureLost):
+        except (Fenced, RoleLeaseLost):
             raise
         except HopfleetError as error:
             if isinstance(error, Lost) or (round.unbuilt and isinstance(error, Crashed)):
@@ -442,7 +442,7 @@ class Leader:
     async def _take_office(self) -> None:
         record, _ = await _insist(partial(read_record, self._view.control))
         state = state_in(record) or State()
-        await fence_loaders(self._store, self._tenure.epoch, state.used)
+        await fence_loaders(self._store, self._role_lease.epoch, state.used)
         now = await self._store.incarnations()
         if self._config.source and state.is_from_before(now, len(self._config.replicas)):
             state = replace(state, unchecked=True)
@@ -476,7 +476,9 @@ class Leader:
             record, era = await read_record(self._view.control)
             wanted = as_record(state := replace(state, era=era))
             expect = {STATE_KEY: record[STATE_KEY]}  # the tallies would not fit in a swap twice
-            return state if wanted == record or await self._tenure.swap(expect, wanted) else None
+            return (
+                state if wanted == record or await self._role_lease.swap(expect, wanted) else None
+            )
 
         async with self._changing:
             writing = partial(write, change(self._state))
@@ -492,10 +494,10 @@ class Leader:
         """Try a few times, unless that cannot help."""
         replica = self._view.replica
         name = f"{replica}.{name or role}"
-        work = partial(chore, self._config, replica, self._tenure.epoch, state)
+        work = partial(chore, self._config, replica, self._role_lease.epoch, state)
 
         async def attempt() -> T:
-            await _insist(partial(self._tenure.swap, {}, {}))  # a deposed leader starts nothing
+            await _insist(partial(self._role_lease.swap, {}, {}))  # a deposed leader starts nothing
             try:
                 return await asyncio.wait_for(self._children.run(role, name, work), CHORE_S)
             except TimeoutError:
@@ -504,7 +506,7 @@ class Leader:
         for _ in range(TRIES - 1):
             try:
                 return await attempt()
-            except (Fenced, TenureLost, InputError, Lost):
+            except (Fenced, RoleLeaseLost, InputError, Lost):
                 raise
             except HopfleetError as error:
                 log.warning("%s; trying again", error)

@@ -17,7 +17,7 @@ from typing import Self
 
 import msgspec
 
-PAUSE_S = 0.5, 8.0  # from well within a tenure to well past it
+PAUSE_S = 0.5, 8.0  # from well within a role lease to well past it
 # Nothing outside shows when a replica has caught up, and a second disk lost before then would be
 # a majority's failure. So disks are left alone this long after one was lost.
 CATCH_UP_S = 15.0

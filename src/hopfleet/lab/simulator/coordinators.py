@@ -1,4 +1,4 @@
-"""Shards and the keeper under tenures, with ideal control and result stores."""
+"""Shards and the keeper under role leases, with ideal control and result stores."""
 
 from collections.abc import Callable
 from functools import partial
@@ -9,7 +9,7 @@ import msgspec
 
 from hopfleet.budget.keeper.keeper import RESOLVE_S, Keeper
 from hopfleet.budget.keeper.reports import Advice, Report
-from hopfleet.control.tenure import MAX_DRIFT, RENEW_S, TERM_S
+from hopfleet.control.role_lease import MAX_DRIFT, RENEW_S, TERM_S
 from hopfleet.core.bookings import Booking, Slots
 from hopfleet.core.findings import Findings
 from hopfleet.core.job import Job

@@ -12,7 +12,9 @@ Role: TypeAlias = Literal["agent", "shard", "keeper"]
 
 
 class Mishap(StrEnum):
-    CRASH = "crash"  # an agent returns afterwards; the others are replaced when their tenure ends
+    CRASH = (
+        "crash"  # an agent returns afterwards; the others are replaced when their role lease ends
+    )
     PAUSE = "pause"
     MUTE = "mute"  # nothing that it sends arrives
     DEAF = "deaf"  # nothing arrives at it

@@ -133,7 +133,7 @@ class _Spending:
         if not (probers := [each.prober for each in shards if isinstance(each, Shard)]):
             return  # stand-ins have no credit
         sent = sum(each.sent for each in probers)
-        waits = (k.waiting or k.attendance.is_outage or not k.lessor.alive for k in probers)
+        waits = (k.waiting or k.attendance.is_outage or not k.lease_issuer.alive for k in probers)
         if sent != self._sent or any(waits):
             self._sent, self._since = sent, now
         assert now < self._since + LONGEST_IDLE_S, "a loop neither spends credit nor leaves"

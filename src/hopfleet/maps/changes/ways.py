@@ -99,7 +99,7 @@ def ways_of(side: Side, vantages: Array, prefixes: Array) -> Ways:
     widened = np.flatnonzero(~is_traced & bool(len(index.arcs.key)))
     steps = [_branches(index, vantages, prefixes, widened)] if len(widened) else []
     plain = np.setdiff1d(np.arange(len(cells)), steps[0][0] if steps else [])
-    steps.append(_spines(side, cells, plain))
+    steps.append(_reference_paths(side, cells, plain))
     columns = [np.concatenate(parts) for parts in zip(*steps, strict=True)]
     order = columns[0].argsort(kind="stable")
     pair, near, node, address, gap, is_last = (column[order] for column in columns)
@@ -127,7 +127,7 @@ def _branches(index: ix.Index, vantages: Array, prefixes: Array, pairs: Array) -
     return pairs[owners], near, far, graphs.address[rows], graphs.gap[edge], is_last
 
 
-def _spines(side: Side, cells: Array, pairs: Array) -> tuple[Array, ...]:
+def _reference_paths(side: Side, cells: Array, pairs: Array) -> tuple[Array, ...]:
     path, column, address = answering(cells[pairs])
     is_first, node = np.diff(path, prepend=NONE) != 0, side.node[address]
     near = np.where(is_first, NONE, np.roll(node, 1))

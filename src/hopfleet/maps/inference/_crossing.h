@@ -131,15 +131,15 @@ static bool tree_may_cross(const Pair *p, const Subject *s) {
         ROWS(row, under(&p->ix->scatter_key, n ? p->base : p->tree))
             if (at(&s->subject_may_show, at(&p->ix->scatter_address, row))) return true;
     bool may_branch = p->tree != NONE && at(&s->subject_is_in_tree, p->tree);
-    Cells spine;
-    walk(p, &spine);
-    ANSWERING(column, &spine) {
-        if (at(&s->subject_may_show, spine.at[column])) return true;
-        may_branch |= at(&s->subject_may_follow, spine.at[column]);
+    Cells reference_path;
+    walk(p, &reference_path);
+    ANSWERING(column, &reference_path) {
+        if (at(&s->subject_may_show, reference_path.at[column])) return true;
+        may_branch |= at(&s->subject_may_follow, reference_path.at[column]);
     }
     if (!may_branch) return false;
     Growth growth = {p};
-    grow(&growth, &spine);
+    grow(&growth, &reference_path);
     EACH(node, growth.nodes)
         if (at(&s->subject_may_show, node)) return true;
     return false;
@@ -148,17 +148,17 @@ static bool tree_may_cross(const Pair *p, const Subject *s) {
 /* A pair's own replies add ways to its tree's, and the subject need not have answered on those. */
 static bool own_way_may_cross(const Pair *p, const Subject *s) {
     if (!count_of(results_of(&p->ix->replies_key, p->vantage, p->own))) return false;
-    Cells spine;
-    walk(p, &spine);
+    Cells reference_path;
+    walk(p, &reference_path);
     bool is_aside = false;
     ROWS(row, results_of(&p->ix->replies_key, p->vantage, p->own)) {
         Id column = hop_of(at(&p->ix->replies_key, row)) - 1;
-        Id cell = column < spine.length ? spine.at[column] : END;
+        Id cell = column < reference_path.length ? reference_path.at[column] : END;
         Id address = at(&p->ix->replies_address, row);
         is_aside |= cell < 0 || node_of(p->ix, cell) != node_of(p->ix, address);
     }
     if (!is_aside) return false;
-    Graph graph = widen(p, &spine);
+    Graph graph = widen(p, &reference_path);
     EACH(node, graph.nodes)
         if (node >= 0 && at(&s->subject_may_show, node)) return true;
     return false;
@@ -182,15 +182,15 @@ typedef struct {
 } Crossing;
 
 static Crossing cross(const Pair *p, const Subject *s, Id clear[REMEMBERED]) {
-    Cells spine;
+    Cells reference_path;
     if (!may_cross(p, s, clear)) return (Crossing){0};
-    walk(p, &spine);
-    Crossing c = {.graph = widen(p, &spine)};
-    Path path = infer(p, &spine, &c.graph, false);
+    walk(p, &reference_path);
+    Crossing c = {.graph = widen(p, &reference_path)};
+    Path path = infer(p, &reference_path, &c.graph, false);
     c.listed = sightings_in(&path.cells, path.branches);
     c.parts = seen_crossing(p, s);
     add_listed(s, &path, c.listed, &c.parts);
-    if (is_off_its_tree(p, &c.graph) || strays_into_base(p, &spine)) c.graph = (Graph){0};
+    if (is_off_its_tree(p, &c.graph) || strays_into_base(p, &reference_path)) c.graph = (Graph){0};
     Id *addresses = c.graph.addresses.at;
     for (int k = 0; k < c.graph.addresses.count; k++) addresses[k] = unmask(p, addresses[k]);
     for (const Edge *edge = c.graph.edges; edge != c.graph.edges + c.graph.count; edge++)

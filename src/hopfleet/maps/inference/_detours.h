@@ -133,7 +133,7 @@ static bool can_avoid(const Subject *s, const Graph *graph, const Neighbours *n)
                 const Edge *edge = &graph->edges[e];
                 List crossed = {0};
                 if (marks[k] & FAR) add_link(s, graph, edge, graph->addresses.at[k], &crossed);
-                /* Behind a per-packet balancer, a spine may mix branches and so skip a router. */
+                /* Behind a per-packet balancer, a reference path may mix branches and so skip a router. */
                 bool skips = edge->arc == NONE && at_place[place] & LEADS_IN && marks[k] & PAST;
                 if (!(marks[k] & BARRED || crossed.count || skips)) enter(&reached, edge->far);
             }

@@ -5,10 +5,10 @@
 typedef struct {
     const Pair *p;
     const Cells *cells;
-    List expected; /* the sightings of the spine and its branches */
+    List expected; /* the sightings of the reference path and its branches */
     List listed;   /* those, and the vantage's other replies that the path shows */
     List disputed; /* as in `Graph` */
-    Columns planned; /* at which the spine is silent; a walk has weighed those distances */
+    Columns planned; /* at which the reference path is silent; a walk has weighed those distances */
 } Listing;
 
 static inline Columns from_on(int column) { return ~span(0, column); }

@@ -151,11 +151,11 @@ static PyObject *run(Engine *self, PyObject *pairs, Writer write, Call *call, in
     return outputs;
 }
 
-static PyObject *engine_spines(Engine *self, PyObject *args) {
+static PyObject *engine_reference_paths(Engine *self, PyObject *args) {
     PyObject *pairs;
     Call call = {0};
     if (!PyArg_ParseTuple(args, "Op", &pairs, &call.is_masked)) return NULL;
-    return run(self, pairs, write_spine, &call, 2);
+    return run(self, pairs, write_reference_path, &call, 2);
 }
 
 static PyObject *engine_graphs(Engine *self, PyObject *pairs) {
@@ -209,7 +209,7 @@ static PyTypeObject EngineType = {
     .tp_new = engine_new,
     .tp_dealloc = (destructor)engine_free,
     .tp_methods = (PyMethodDef[]){
-        {"spines", (PyCFunction)engine_spines, METH_VARARGS},
+        {"spines", (PyCFunction)engine_reference_paths, METH_VARARGS},
         {"graphs", (PyCFunction)engine_graphs, METH_O},
         {"paths", (PyCFunction)engine_paths, METH_VARARGS},
         {"hops", (PyCFunction)engine_hops, METH_O},

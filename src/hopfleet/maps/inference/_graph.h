@@ -8,12 +8,12 @@ enum { SURE_WIDTH = 16 };
 typedef struct {
     int near, far; /* places */
     int gap, arc;
-    int own;        /* the spine's address, or NONE for an edge beside it */
-    int row;        /* the first of the spine's that lies ahead */
-    Rows addresses; /* at its far end; the spine's comes first */
+    int own;        /* the reference path's address, or NONE for an edge beside it */
+    int row;        /* the first of the reference path's that lies ahead */
+    Rows addresses; /* at its far end; the reference path's comes first */
 } Edge;
 
-/* A *place* is a node on the path. Place 0 is the vantage, whose node is NONE. A spine that cannot
+/* A *place* is a node on the path. Place 0 is the vantage, whose node is NONE. A reference path that cannot
    be widened has no places. */
 typedef struct {
     List nodes; /* by place, in order */
@@ -120,7 +120,7 @@ static bool is_lent(const Growth *g, Id link, int row) {
     return !is_avoided(g, link, row) && !came_or_went(g->p->ix, link);
 }
 
-/* Adds one to the last edge's, which are in order but for the spine's. */
+/* Adds one to the last edge's, which are in order but for the reference path's. */
 static void name_edge(Graph *graph, Edge *edge, Id address) {
     ROWS(n, edge->addresses)
         if (graph->addresses.at[n] == address) return;
@@ -158,15 +158,15 @@ static void name_edges_from(const Growth *g, Graph *graph, int place) {
             if (address != NONE && !is_cut(ix, graph, link, edge->far))
                 name_edge(graph, edge, address);
         }
-        /* A spine is joined by routers, so its own address may be another link's: a last resort. */
+        /* A reference path is joined by routers, so its own address may be another link's: a last resort. */
         if (edge->own != NONE && !count_of(edge->addresses)) name_edge(graph, edge, edge->own);
     }
 }
 
-static Graph graph_of(const Pair *p, const Cells *spine, bool takes_base, List traced) {
+static Graph graph_of(const Pair *p, const Cells *reference_path, bool takes_base, List traced) {
     Graph graph = {0};
     Growth growth = {p, takes_base, traced};
-    if (!p->ix->arcs_key.length || !grow(&growth, spine)) return graph;
+    if (!p->ix->arcs_key.length || !grow(&growth, reference_path)) return graph;
     connect_places(&growth, &graph);
     for (int place = 0; place < graph.nodes.count; place++) name_edges_from(&growth, &graph, place);
     return graph;

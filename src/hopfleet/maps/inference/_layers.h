@@ -5,7 +5,7 @@
    follows a flow with the least silence. Of those it takes one whose silences raise the least
    misgivings, and of those the longest. */
 enum {
-    OFF_SPINE = 1,
+    OFF_REFERENCE_PATH = 1,
     MISGIVING = WIDTH,
     SILENCE = WIDTH * WIDTH * WIDTH,
     NO_ADDRESS = SILENCE * WIDTH,
@@ -29,7 +29,7 @@ static int misgiving(const Results results[3], int column) {
 
 static void offer(Flow **flows, Flow *before, const Edge *edge, const Results results[3]) {
     int hop = Py_MIN(before->hop + 1 + edge->gap, WIDTH), price = Py_MIN(before->price, NO_ADDRESS);
-    price += OFF_SPINE * (edge->own == NONE) + NO_ADDRESS * !count_of(edge->addresses);
+    price += OFF_REFERENCE_PATH * (edge->own == NONE) + NO_ADDRESS * !count_of(edge->addresses);
     if (edge->gap) price += SILENCE * edge->gap + MISGIVING * misgiving(results, before->hop);
     Flow *rival = flows[hop];
     while (rival && rival->place != edge->far) rival = rival->next;
@@ -58,8 +58,8 @@ static const Flow *choose(const Graph *graph, Flow **flows, int least) {
     return chosen;
 }
 
-/* Replaces the spine by the listed flow, and returns the sightings of all flows up to its end. A
-   graph with a cycle, or without a whole flow, leaves the spine alone. */
+/* Replaces the reference path by the listed flow, and returns the sightings of all flows up to its end. A
+   graph with a cycle, or without a whole flow, leaves the reference path alone. */
 static List lay_out(const Graph *graph, const Results results[3], int least, Cells *cells) {
     Flow start = {0}, *flows[WIDTH + 1] = {&start};
     List met = {0};

@@ -33,7 +33,7 @@ static void put_columns(Output *out, const Call *call, Columns columns) {
         if (columns & 1) put_id(out, call->number * WIDTH + column);
 }
 
-static void write_spine(const Pair *p, const Call *call) {
+static void write_reference_path(const Pair *p, const Call *call) {
     Cells cells;
     walk(p, &cells);
     if (!call->is_masked) unmask_cells(p, &cells);
@@ -43,9 +43,9 @@ static void write_spine(const Pair *p, const Call *call) {
 
 static void write_graph(const Pair *p, const Call *call) {
     Output *const *out = call->out;
-    Cells spine;
-    walk(p, &spine);
-    Graph graph = widen(p, &spine);
+    Cells reference_path;
+    walk(p, &reference_path);
+    Graph graph = widen(p, &reference_path);
     Id places = ids_in(out[0]), edges = ids_in(out[3]);
     for (int place = 0; place < graph.nodes.count; place++) {
         put_id(out[0], call->number);
@@ -61,10 +61,10 @@ static void write_graph(const Pair *p, const Call *call) {
 }
 
 static Path path_of(const Pair *p, bool is_published) {
-    Cells spine;
-    walk(p, &spine);
-    Graph graph = widen(p, &spine);
-    return infer(p, &spine, &graph, is_published);
+    Cells reference_path;
+    walk(p, &reference_path);
+    Graph graph = widen(p, &reference_path);
+    return infer(p, &reference_path, &graph, is_published);
 }
 
 static void write_path(const Pair *p, const Call *call) {

@@ -149,9 +149,9 @@ static List sightings_in(const Cells *cells, List more) {
     return found;
 }
 
-static Path list_hops(const Pair *p, const Cells *spine, const Graph *graph, List extra,
+static Path list_hops(const Pair *p, const Cells *reference_path, const Graph *graph, List extra,
                       bool is_published) {
-    Path path = {*spine};
+    Path path = {*reference_path};
     Cells *cells = &path.cells;
     Results results[3] = {listen_toward(p, p->own), listen_toward(p, p->tree)};
     Results *own = &(Results){results[OWN].heard, results[OWN].vague};
@@ -174,7 +174,7 @@ static Path list_hops(const Pair *p, const Cells *spine, const Graph *graph, Lis
     ANSWERING(column, cells)
         if (has_got(own, KEY(column, cells->at[column]))) path.measured |= just(column);
 
-    List merged = merging(p, cells), beyond = past_shared(p, spine);
+    List merged = merging(p, cells), beyond = past_shared(p, reference_path);
     KEEP(met, merged, !holds(beyond, LOW(met)));
     if (!is_traced) extend(&extra, scattered(p));
     KEEP(met, extra, !holds(beyond, LOW(met)));
@@ -188,7 +188,7 @@ static Path list_hops(const Pair *p, const Cells *spine, const Graph *graph, Lis
         extend(&branches, merged);
         Listing listing = {p, cells, sightings_in(cells, branches), sightings_in(cells, extra)};
         if (!is_traced) listing.disputed = graph->disputed;
-        SILENCES(column, is_traced ? cells : spine) listing.planned |= just(column);
+        SILENCES(column, is_traced ? cells : reference_path) listing.planned |= just(column);
         Silences found = judge_silences(&listing, results);
         path.placed = found.placed;
         path.doubted = (is_whole ? 0 : found.doubted) | unsettled(p->ix, cells);
@@ -210,10 +210,10 @@ static bool has_end(const Path *path) {
     return path->cells.length && path->cells.at[path->cells.length - 1] != UNKNOWN;
 }
 
-static Path infer(const Pair *p, const Cells *spine, const Graph *graph, bool is_published) {
-    Path path = list_hops(p, spine, graph, (List){0}, is_published);
-    if (!has_scatter(p) || (has_end(&path) && !seems_mixed(p, spine))) return path;
-    Cells cells = *spine;
+static Path infer(const Pair *p, const Cells *reference_path, const Graph *graph, bool is_published) {
+    Path path = list_hops(p, reference_path, graph, (List){0}, is_published);
+    if (!has_scatter(p) || (has_end(&path) && !seems_mixed(p, reference_path))) return path;
+    Cells cells = *reference_path;
     List scatter = follow_trace(p, &cells, is_published) ? (List){0} : rebuild(p, &cells);
     if (!scatter.count) return path;
     Graph known = {0}; /* a longer branch brings these to later hops */

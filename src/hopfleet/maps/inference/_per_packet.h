@@ -1,4 +1,4 @@
-/* Paths behind a per-packet balancer. No link is proved there, so a spine may mix branches. */
+/* Paths behind a per-packet balancer. No link is proved there, so a reference path may mix branches. */
 #include "_doubts.h"
 
 static bool wavers(const Pair *p, Id address) {
@@ -23,23 +23,23 @@ static List merging(const Pair *p, const Cells *cells) {
     return found;
 }
 
-/* The nodes on the base's spine after the tail has left it. */
+/* The nodes on the base's reference path after the tail has left it. */
 static List past_graft(const Pair *p) {
     Pair base = pair_of(p->ix, p->vantage, p->base);
-    Cells spine;
+    Cells reference_path;
     List nodes = {0};
-    walk(&base, &spine);
-    int graft = graft_of(p->ix, &spine, p->tree);
-    ANSWERING(column, &spine)
-        if (column > graft) push(&nodes, node_of(p->ix, spine.at[column]));
+    walk(&base, &reference_path);
+    int graft = graft_of(p->ix, &reference_path, p->tree);
+    ANSWERING(column, &reference_path)
+        if (column > graft) push(&nodes, node_of(p->ix, reference_path.at[column]));
     return nodes;
 }
 
-/* The sightings past the spine's steady routers, from all vantages toward a tree. */
-static List scatter_toward(const Index *ix, const Cells *spine, Id tree) {
+/* The sightings past the reference path's steady routers, from all vantages toward a tree. */
+static List scatter_toward(const Index *ix, const Cells *reference_path, Id tree) {
     List found = {0};
-    ANSWERING(column, spine)
-        ROWS(row, rows_at(&ix->scatter_key, KEY(tree, node_of(ix, spine->at[column]))))
+    ANSWERING(column, reference_path)
+        ROWS(row, rows_at(&ix->scatter_key, KEY(tree, node_of(ix, reference_path->at[column]))))
             push(&found, KEY(column + at(&ix->scatter_hops, row), at(&ix->scatter_address, row)));
     KEEP(met, found, HIGH(met) < MAX_HOP_LIMIT);
     sort(&found);
@@ -48,11 +48,11 @@ static List scatter_toward(const Index *ix, const Cells *spine, Id tree) {
 
 /* The base's addresses that lie past all that answered toward the tail too. A short branch brings
    them to early hops, so only the furthest sightings tell the order. */
-static List past_shared(const Pair *p, const Cells *spine) {
+static List past_shared(const Pair *p, const Cells *reference_path) {
     const Index *ix = p->ix;
     List shared = {0}, found = {0};
     if (p->loops || !count_of(under(&ix->scatter_key, p->base))) return found;
-    List base = scatter_toward(ix, spine, p->base);
+    List base = scatter_toward(ix, reference_path, p->base);
     int furthest = 0;
     EACH(met, base)
         if (has(&ix->wavering_key, p->tree, LOW(met))) enter(&shared, node_of(ix, LOW(met)));
@@ -63,10 +63,10 @@ static List past_shared(const Pair *p, const Cells *spine) {
     return found;
 }
 
-static bool strays_into_base(const Pair *p, const Cells *spine) {
-    List beyond = past_shared(p, spine);
+static bool strays_into_base(const Pair *p, const Cells *reference_path) {
+    List beyond = past_shared(p, reference_path);
     EACH(address, beyond)
-        if (passes(spine, address)) return true;
+        if (passes(reference_path, address)) return true;
     return false;
 }
 
@@ -81,14 +81,14 @@ static List scattered(const Pair *p) {
     sort(&heard);
 
     Pair tree = pair_of(ix, p->vantage, p->tree);
-    Cells spine;
-    walk(&tree, &spine);
-    ANSWERING(column, &spine) {
-        push(&passed, node_of(ix, spine.at[column]));
-        if (has(&ix->onward_key, p->tree, spine.at[column]))
-            push(&tail, node_of(ix, spine.at[column]));
+    Cells reference_path;
+    walk(&tree, &reference_path);
+    ANSWERING(column, &reference_path) {
+        push(&passed, node_of(ix, reference_path.at[column]));
+        if (has(&ix->onward_key, p->tree, reference_path.at[column]))
+            push(&tail, node_of(ix, reference_path.at[column]));
     }
-    int graft = graft_of(ix, &spine, p->tree), furthest = 0;
+    int graft = graft_of(ix, &reference_path, p->tree), furthest = 0;
     EACH(met, heard) {
         Id node = node_of(ix, LOW(met));
         if (holds(tail, node)) graft = Py_MIN(graft, HIGH(met));
@@ -110,30 +110,30 @@ static bool has_scatter(const Pair *p) {
     return !p->loops && count_of(under(&p->ix->scatter_key, p->tree));
 }
 
-/* Whether a spine takes a router of its base's alone, misses its last hop, or leaves its steady
+/* Whether a reference path takes a router of its base's alone, misses its last hop, or leaves its steady
    part by an unproved silence. */
-static bool seems_mixed(const Pair *p, const Cells *spine) {
+static bool seems_mixed(const Pair *p, const Cells *reference_path) {
     Id last_hop = at(&p->ix->prefixes_last_hop, p->prefix), near = NONE;
     int next = 0;
-    if (strays_into_base(p, spine)) return true;
-    ANSWERING(column, spine) {
-        Id node = node_of(p->ix, spine->at[column]);
+    if (strays_into_base(p, reference_path)) return true;
+    ANSWERING(column, reference_path) {
+        Id node = node_of(p->ix, reference_path->at[column]);
         if (column > next && near != NONE && has(&p->ix->scatter_key, p->tree, near) &&
             arc_between(p->ix, near, node, column - next) == NONE)
             return true;
-        if (last_hop == NONE || may_be_one_router(p->ix, spine->at[column], last_hop)) return false;
+        if (last_hop == NONE || may_be_one_router(p->ix, reference_path->at[column], last_hop)) return false;
         near = node, next = column + 1;
     }
     return true;
 }
 
-/* Replaces the rest of a spine by such sightings, which it returns, up to the nearest of its last
+/* Replaces the rest of a reference path by such sightings, which it returns, up to the nearest of its last
    hop. It returns none if they do not get there. */
-static List rebuild(const Pair *p, Cells *spine) {
+static List rebuild(const Pair *p, Cells *reference_path) {
     const Index *ix = p->ix;
     Id last_hop = at(&ix->prefixes_last_hop, p->prefix);
-    List found = scatter_toward(ix, spine, p->tree), base = scatter_toward(ix, spine, p->base);
-    List shared = {0}, beyond = past_shared(p, spine);
+    List found = scatter_toward(ix, reference_path, p->tree), base = scatter_toward(ix, reference_path, p->base);
+    List shared = {0}, beyond = past_shared(p, reference_path);
     int graft = 0, end = WIDTH;
     /* The base's count as far as the tail is known to share its routers. */
     KEEP(met, base, !holds(beyond, LOW(met)));
@@ -150,11 +150,11 @@ static List rebuild(const Pair *p, Cells *spine) {
             end = Py_MIN(end, HIGH(met));
     if (end == WIDTH) return (List){0};
     KEEP(met, found, HIGH(met) <= end);
-    cut(spine, HIGH(found.at[0]));
+    cut(reference_path, HIGH(found.at[0]));
     EACH(met, found) {
-        pad(spine, HIGH(met), UNKNOWN);
-        pad(spine, HIGH(met) + 1, LOW(met));
-        if (node_of(ix, LOW(met)) == node_of(ix, last_hop)) spine->at[end] = LOW(met);
+        pad(reference_path, HIGH(met), UNKNOWN);
+        pad(reference_path, HIGH(met) + 1, LOW(met));
+        if (node_of(ix, LOW(met)) == node_of(ix, last_hop)) reference_path->at[end] = LOW(met);
     }
     return found;
 }

@@ -104,12 +104,12 @@ static void trace_back(const Pair *p, const Graph *graph, Id stray, List *traced
 
 /* A tail's flows were chosen for coming to its graft by one way, and so may seem to shun the base's
    others. The pair's own replies go before that. Those from past the end show a longer branch. */
-static Graph widen(const Pair *p, const Cells *spine) {
+static Graph widen(const Pair *p, const Cells *reference_path) {
     List traced = {0};
-    Graph graph = graph_of(p, spine, false, traced);
+    Graph graph = graph_of(p, reference_path, false, traced);
     List strays = p->loops ? (List){0} : strays_of(p, &graph);
     if (!strays.count || !graph.count) return graph;
-    Graph wider = p->base == NONE ? graph : graph_of(p, spine, true, traced);
+    Graph wider = p->base == NONE ? graph : graph_of(p, reference_path, true, traced);
     List fewer = strays_of(p, &wider);
     bool takes_base = fewer.count < strays.count;
     if (takes_base) graph = wider, strays = fewer;
@@ -119,7 +119,7 @@ static Graph widen(const Pair *p, const Cells *spine) {
     EACH(stray, strays)
         if (HIGH(stray) > longest) trace_back(p, &graph, stray, &traced);
     if (!traced.count) return graph;
-    wider = graph_of(p, spine, takes_base, traced);
+    wider = graph_of(p, reference_path, takes_base, traced);
     longest = longest_flow(&wider);
     return longest >= HIGH(strays.at[strays.count - 1]) && longest < WIDTH ? wider : graph;
 }

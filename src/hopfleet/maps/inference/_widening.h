@@ -1,12 +1,12 @@
-/* The arcs that a pair's flows take beside its spine. journal/branches.md has the reasons. */
-#include "_spine.h"
+/* The arcs that a pair's flows take beside its reference path. journal/branches.md has the reasons. */
+#include "_reference_path.h"
 #include <math.h>
 
 enum { REACH = 6 }; /* nodes ahead that an arc is known to lead to */
 /* In nats. A true branch that is left out costs little, and a false one the whole path. */
 enum { VETO = 2 };
 
-/* A *row* is an answering hop of the spine. A *move* is the key of a node or an arc, and of the
+/* A *row* is an answering hop of the reference path. A *move* is the key of a node or an arc, and of the
    first row that lies ahead of it. */
 typedef struct {
     const Pair *p;
@@ -17,11 +17,11 @@ typedef struct {
     int address[WIDTH], gap[WIDTH], arc[WIDTH];
     bool is_refuted[WIDTH]; /* flows were seen to take only other arcs */
     List nodes;             /* the rows', and then those beside them */
-    List arcs;              /* moves beside the spine; their row is `rows` until they lead back */
+    List arcs;              /* moves beside the reference path; their row is `rows` until they lead back */
     List ends;              /* the nodes at which flows end */
 } Growth;
 
-/* Only a whole spine that passes no node twice can be widened. */
+/* Only a whole reference path that passes no node twice can be widened. */
 static bool plant(Growth *g, const Cells *cells) {
     const Index *ix = g->p->ix;
     int next = 0;
@@ -65,7 +65,7 @@ static bool is_shunned(const Pair *p, Id arc) {
     return false;
 }
 
-/* Whether the flows of all trees keep off a link, on their way to one of the spine's next nodes. */
+/* Whether the flows of all trees keep off a link, on their way to one of the reference path's next nodes. */
 static bool is_avoided(const Growth *g, Id link, int row) {
     const Index *ix = g->p->ix;
     Id key = at(&ix->bundles_key, link), node = near_of(ix, HIGH(key));
@@ -85,7 +85,7 @@ static bool is_barred(const Growth *g, Id arc, int row) {
     return true;
 }
 
-/* Adds the other sides of the diamonds that begin with this arc and end on the spine. */
+/* Adds the other sides of the diamonds that begin with this arc and end on the reference path. */
 static void add_twins(const Growth *g, Id arc, int row, List *twins) {
     const Index *ix = g->p->ix;
     if (!count_of(under(&ix->forks_key, arc))) return;
@@ -95,7 +95,7 @@ static void add_twins(const Growth *g, Id arc, int row, List *twins) {
 }
 
 /* Adds the arcs that flows were seen to take from the node before this row. A step that was only
-   inferred is no reason to leave a spine. */
+   inferred is no reason to leave a reference path. */
 static void add_measured(Growth *g, Id tree, int row, List *taken) {
     const Index *ix = g->p->ix;
     ROWS(step, rows_at(&ix->steps_key, KEY(tree, g->nodes.at[row - 1]))) {
@@ -122,10 +122,10 @@ static void refute(Growth *g, List taken) {
     }
 }
 
-/* Adds the way on from a node that the tree does not have, by other trees' ways to the spine.
+/* Adds the way on from a node that the tree does not have, by other trees' ways to the reference path.
 
    Before the graft, the base's ways count. Others part with this tree somewhere, so one arc must
-   lead both furthest along the spine and to more of its nodes, and the base must not take another.
+   lead both furthest along the reference path and to more of its nodes, and the base must not take another.
    Or else the branch is left open. */
 static void add_guesses(const Growth *g, Id node, int row, List *guesses) {
     const Index *ix = g->p->ix;
@@ -147,7 +147,7 @@ static void add_guesses(const Growth *g, Id node, int row, List *guesses) {
         leads.at[choices++] = HIGH(lead);
     }
     leads.count = choices;
-    /* Any way may cross the spine once. It has joined if it stays for another node, or ends. */
+    /* Any way may cross the reference path once. It has joined if it stays for another node, or ends. */
     if (most == 1 && furthest < g->rows - 1) best = NONE;
     ROWS(step, rows_at(&ix->steps_key, KEY(g->p->base, node)))
         push(&in_base, at(&ix->steps_arc, step));
@@ -190,7 +190,7 @@ static void follow(Growth *g, List moves) {
     }
 }
 
-/* The twins of the arcs that are newly known to lead back to the spine, or to an earlier row. */
+/* The twins of the arcs that are newly known to lead back to the reference path, or to an earlier row. */
 static List rejoin(Growth *g) {
     List twins = {0}, edges = {0};
     int *rows = allot(g->nodes.count * sizeof(int));
@@ -214,9 +214,9 @@ static List rejoin(Growth *g) {
     return twins;
 }
 
-static bool grow(Growth *g, const Cells *spine) {
+static bool grow(Growth *g, const Cells *reference_path) {
     List moves = {0}, twins = {0};
-    if (!plant(g, spine)) return false;
+    if (!plant(g, reference_path)) return false;
     for (int row = 1; row < g->rows; row++) add_measured(g, g->p->tree, row, &moves);
     for (int row = 1; row < g->rows && row <= g->graft; row++)
         add_measured(g, g->p->base, row, &moves);

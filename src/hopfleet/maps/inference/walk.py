@@ -1,4 +1,4 @@
-"""Spines: for each pair, one flow's path.
+"""Reference paths: for each pair, one flow's path.
 
 Paths are the rows of a matrix. Column 0 is hop 1, and a cell is an address id or a marker.
 """

@@ -17,11 +17,12 @@ class Graphs:
     near: Array  # by edge: places, in order of `near`
     far: Array
     gap: Array
-    edge: Array  # by address that answers at an edge's far end, in order; the spine's comes first
+    # By address that answers at an edge's far end, in order; the reference path's comes first.
+    edge: Array
     address: Array  # it may be a stand-in
 
 
 def widen(index: ix.Index, vantages: Array, prefixes: Array) -> Graphs:
-    """A pair whose spine is not whole, or passes a node twice, gets no places."""
+    """A pair whose reference path is not whole, or passes a node twice, gets no places."""
     path, node, is_end, *edges = map(numbers, engine_of(index).graphs(Pairs(vantages, prefixes)))
     return Graphs(path, node, is_end.astype(bool), *edges)

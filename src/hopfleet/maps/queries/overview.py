@@ -13,7 +13,7 @@ from hopfleet.maps.queries.drains.naming import Names
 from hopfleet.maps.queries.drains.subjects import Part
 from hopfleet.maps.reader import Map
 
-SCOUTED_PAIRS = 20_000  # whose spines show which are the busiest
+SCOUTED_PAIRS = 20_000  # whose reference paths show which are the busiest
 
 
 def overview(map_: Map, limit: int = 40) -> Overview:

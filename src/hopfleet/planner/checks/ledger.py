@@ -26,7 +26,7 @@ class Written(NamedTuple):
     joins: dict[int, Address]  # where each vantage's head ends
     onward: dict[Address, tuple[Address | None, int]]
 
-    def spine(self, vantage: int) -> set[Address]:
+    def reference_path(self, vantage: int) -> set[Address]:
         """The interfaces from the end of its head on."""
         passed: set[Address] = set()
         at = self.joins.get(vantage)
@@ -138,9 +138,11 @@ class Ledger:
         return written
 
     def passing(self, interfaces: set[Address], tree: int) -> set[int]:
-        """The vantages whose spines in the tree show any of these."""
+        """The vantages whose reference paths in the tree show any of these."""
         rows = self.written([tree])[tree]
-        found = {each for each in rows.joins if not interfaces.isdisjoint(rows.spine(each))}
+        found = {
+            each for each in rows.joins if not interfaces.isdisjoint(rows.reference_path(each))
+        }
         ids = self._joins([tree])["head"].unique()
         while heads := self.where("heads", "id", ids):
             shown = rows_of(heads.select(["vantage", "address"]))
@@ -151,8 +153,8 @@ class Ledger:
     def showing(
         self, fars: set[Address | None], counts: Callable[[Gap], bool], vantages: Sequence[int]
     ) -> dict[int, set[int] | None]:
-        """The written trees whose spines cross a gap that `counts`, to one of these addresses.
-        Each with those of the `vantages` whose heads do, or None if its own steps do."""
+        """The written trees whose reference paths cross a gap that `counts`, to one of these
+        addresses. Each with those of the `vantages` whose heads do, or None if its own steps do."""
         shown, steps = self._shown, dict[int, set[Address]]()
         names = [*filter(None, fars), *(name for name in shown if shown[name] in fars)]
 

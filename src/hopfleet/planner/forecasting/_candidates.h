@@ -94,27 +94,27 @@ static int heaviest(const Question *q, int hop, int most, int best[MOST_RANKED +
     return count;
 }
 
-static const Outlook *outlook_of(const Question *q, const Step *step) {
-    const Outlook *usual = outlook_at(q->stretches, step->node, step->arc, step->earlier);
+static const ResponderEstimate *responder_estimate_of(const Question *q, const Step *step) {
+    const ResponderEstimate *usual = responder_estimate_at(q->stretches, step->node, step->arc, step->earlier);
     return with_last(with_votes(usual, step->node, q->precedents), step->node, q->last, q->trust);
 }
 
-/* Ask memory for these steps' outlooks all at once, one pointer deeper in each pass. */
+/* Ask memory for these steps' responder estimates all at once, one pointer deeper in each pass. */
 static void prefetch(const Question *q, const int *indices, int count, double least_weight) {
     Stretches *stretches = q->stretches;
     for (int depth = 0; depth < 3; depth++)
         for (int i = 0; i < count; i++) {
             const Step *step = &steps.at[indices[i]];
-            const Outlook *outlook;
+            const ResponderEstimate *responder_estimate;
             if (step->weight < least_weight || !step->arc) continue;
             if (!depth) {
                 __builtin_prefetch(home(&stretches->index, step->arc, step->earlier));
                 __builtin_prefetch(home(&stretches->index, step->arc, NULL));
                 __builtin_prefetch(step->node);
                 __builtin_prefetch(&OF(step->node, Node_version));
-            } else if ((outlook = found(stretches, step->arc, step->earlier)) ||
-                       (outlook = found(stretches, step->arc, NULL)))
-                __builtin_prefetch(depth == 1 ? (const void *)outlook : outlook->ways);
+            } else if ((responder_estimate = found(stretches, step->arc, step->earlier)) ||
+                       (responder_estimate = found(stretches, step->arc, NULL)))
+                __builtin_prefetch(depth == 1 ? (const void *)responder_estimate : responder_estimate->ways);
         }
     __asm__ volatile(""); /* or GCC drops calls to functions that only prefetch */
 }

@@ -19,16 +19,16 @@ static void spread_over(Question *q, int parent, const Way *way, double weight) 
 }
 
 /* A router that few trees pass is far likelier once it is in this one. */
-static void spread_toward_tree(Question *q, int step, const Outlook *outlook, double trees) {
+static void spread_toward_tree(Question *q, int step, const ResponderEstimate *responder_estimate, double trees) {
     static ARRAY(Way) ways;
     double added = 0;
     ways.count = 0;
-    for (int i = 0; i < outlook->width; i++) {
-        Way way = outlook->ways[i];
+    for (int i = 0; i < responder_estimate->width; i++) {
+        Way way = responder_estimate->ways[i];
         if (is_in_tree(q, way.far)) {
             way.chance *= fmin((trees + 1) / (WHOLE(way.far, Node_trees) + 1), MOST_LIKELIER);
-            added += way.chance - outlook->ways[i].chance;
-        } else if (i >= outlook->likely)
+            added += way.chance - responder_estimate->ways[i].chance;
+        } else if (i >= responder_estimate->likely)
             continue;
         *PUSH(ways) = way;
     }
@@ -52,12 +52,12 @@ static double spread(Question *q, int hop, double trees) {
             spread_over(q, index, &way, step.weight * way.chance);
         }
         if (known.count) continue;
-        const Outlook *outlook = outlook_of(q, &step);
-        doubt += step.weight * outlook->doubt;
-        if (outlook->doubt > 4 * LEAST_WEIGHT)
-            spread_toward_tree(q, index, outlook, trees);
+        const ResponderEstimate *responder_estimate = responder_estimate_of(q, &step);
+        doubt += step.weight * responder_estimate->doubt;
+        if (responder_estimate->doubt > 4 * LEAST_WEIGHT)
+            spread_toward_tree(q, index, responder_estimate, trees);
         else
-            for (const Way *way = outlook->ways; way < outlook->ways + outlook->likely; way++)
+            for (const Way *way = responder_estimate->ways; way < responder_estimate->ways + responder_estimate->likely; way++)
                 spread_over(q, index, way, step.weight * way->chance);
     }
     return doubt;
@@ -82,9 +82,9 @@ static double yield(const Question *q, int hop) {
 static int find_likeliest(const Question *q) {
     for (int step = 0; !is_in_tree(q, steps.at[step].node); *PUSH(path) = step) {
         Arcs known = onward(q, steps.at[step].node);
-        const Outlook *outlook = known.count ? NULL : outlook_of(q, &steps.at[step]);
-        if ((outlook && !outlook->width) || path.count == HORIZON) return 0;
-        Way way = outlook ? outlook->ways[0] : way_of(known.at[0], 1);
+        const ResponderEstimate *responder_estimate = known.count ? NULL : responder_estimate_of(q, &steps.at[step]);
+        if ((responder_estimate && !responder_estimate->width) || path.count == HORIZON) return 0;
+        Way way = responder_estimate ? responder_estimate->ways[0] : way_of(known.at[0], 1);
         step = step_on(step, &way, 1);
     }
     return path.count;
@@ -208,20 +208,20 @@ static int find_way(Question *q, const Reply *reply) {
         for (int i = 0; i < width; i++) {
             Step step = steps.at[beam[i]];
             Arcs known = onward(q, step.node);
-            const Outlook *outlook = outlook_of(q, &step);
-            const Way *way = outlook->ways;
+            const ResponderEstimate *responder_estimate = responder_estimate_of(q, &step);
+            const Way *way = responder_estimate->ways;
             if (left < reply->known_hops) {
-                for (; way < outlook->ways + outlook->width; way++) {
+                for (; way < responder_estimate->ways + responder_estimate->width; way++) {
                     int distance = get(&distances, way->far, NULL);
                     if (distance != NONE && distance <= left) extend(q, reply, beam[i], way, known);
                 }
                 continue;
             }
             double least = steps.at[beam[0]].weight * LEAST_WEIGHT / step.weight;
-            for (; way < outlook->ways + outlook->likely && way->chance >= least; way++)
+            for (; way < responder_estimate->ways + responder_estimate->likely && way->chance >= least; way++)
                 extend(q, reply, beam[i], way, known);
             for (int k = 0; k < known.count; k++) {
-                const Way *own = way_over(outlook, known.at[k]);
+                const Way *own = way_over(responder_estimate, known.at[k]);
                 if (own && own >= way) extend(q, reply, beam[i], own, known);
             }
         }
@@ -248,7 +248,7 @@ static void add_doubts(const Question *q, const Reply *reply, double *gains) {
         for (int rival = step->rivals; rival != NONE; rival = rivals.at[rival].next)
             for (int hop = rivals.at[rival].fork + 1; hop < step->hop; hop++)
                 gains[hop] += rivals.at[rival].weight / step->weight;
-        double doubt = known.count ? is_astray : doubt_about(outlook_of(q, before), step->arc);
+        double doubt = known.count ? is_astray : doubt_about(responder_estimate_of(q, before), step->arc);
         if (step->hop == reply->hop) {
             gains[before->hop] += doubt * converging[2] * !reply->names_link;
             continue;

@@ -6,7 +6,7 @@ from hopfleet.core.bookings import Chances
 from hopfleet.planner.model.graph import Arc, Interface, Link, Node
 
 Question: TypeAlias = tuple[
-    Outlooks,
+    ResponderEstimates,
     dict[Node, list[Arc]],  # the tree's next hops
     Callable[[Node], list[Arc] | None] | None,  # where to ask for those that it lacks
     bytes,  # its precedents
@@ -22,7 +22,7 @@ Question: TypeAlias = tuple[
 ]
 _Answer: TypeAlias = tuple[list[Arc], int, Chances]  # a path, or a hop and its footprint
 
-class Outlooks:
+class ResponderEstimates:
     def __new__(cls, end: Node, /) -> Self: ...
     def learn(self, taken: Arc, arc: Arc | None, earlier: Arc | None, /) -> None: ...
     def weigh(

@@ -13,8 +13,8 @@ static void insert(Way *first, Way *place, Way way) {
 }
 
 /* `usual`, moved toward the arcs that the nearest precedents took. It stays until the next call. */
-static const Outlook *with_votes(const Outlook *usual, Node *node, Precedents precedents) {
-    static Outlook voted;
+static const ResponderEstimate *with_votes(const ResponderEstimate *usual, Node *node, Precedents precedents) {
+    static ResponderEstimate voted;
     static ARRAY(Way) ways;
     PyObject *row = OF(node, Node_taken);
     if (!precedents.count || usual->width < 2 || !PyByteArray_GET_SIZE(row)) return usual;
@@ -32,15 +32,15 @@ static const Outlook *with_votes(const Outlook *usual, Node *node, Precedents pr
         Way *place = PUSH(ways);
         insert(ways.at, place, way);
     }
-    voted = (Outlook){.ways = ways.at, .width = ways.count};
+    voted = (ResponderEstimate){.ways = ways.at, .width = ways.count};
     for (int i = 0; i < ways.count; i++) voted.likely += (ways.at[i].chance /= total) >= LEAST_WEIGHT;
     voted.doubt = doubt_about(&voted, ways.at[0].arc);
     return &voted;
 }
 
 /* `usual`, moved toward the steps that the tree had in the last map. See last_trees.py. */
-static const Outlook *with_last(const Outlook *usual, Node *node, PyObject *last, double trust) {
-    static Outlook moved;
+static const ResponderEstimate *with_last(const ResponderEstimate *usual, Node *node, PyObject *last, double trust) {
+    static ResponderEstimate moved;
     static ARRAY(Way) ways;
     PyObject *links = trust && usual->width ? PyDict_GetItem(last, node) : NULL;
     Py_ssize_t steps = links ? PyList_GET_SIZE(links) : 0;

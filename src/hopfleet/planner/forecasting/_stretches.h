@@ -24,42 +24,42 @@ typedef struct {
     ARRAY(Count) counts;
     int total, due;
     PyObject *key[2];
-} Outlook;
+} ResponderEstimate;
 
 typedef struct {
     PyObject_HEAD Node *end;
     Table index; /* by node, by arc, or by an arc and the one before it */
-    ARRAY(Outlook *) outlooks;
+    ARRAY(ResponderEstimate *) responder_estimates;
 } Stretches;
 
-static Outlook *found(Stretches *self, PyObject *key, Arc *earlier) {
+static ResponderEstimate *found(Stretches *self, PyObject *key, Arc *earlier) {
     int index = get(&self->index, key, earlier);
-    return index == NONE ? NULL : self->outlooks.at[index];
+    return index == NONE ? NULL : self->responder_estimates.at[index];
 }
 
-static Outlook *kept(Stretches *self, PyObject *key, Arc *earlier) {
+static ResponderEstimate *kept(Stretches *self, PyObject *key, Arc *earlier) {
     int *index = place(&self->index, key, earlier);
     if (*index == NONE) {
-        Outlook *outlook = needed(PyMem_Malloc(sizeof *outlook));
-        *outlook = (Outlook){.version = -1, .key = {Py_NewRef(key), Py_XNewRef(earlier)}};
-        *index = self->outlooks.count;
-        *PUSH(self->outlooks) = outlook;
+        ResponderEstimate *responder_estimate = needed(PyMem_Malloc(sizeof *responder_estimate));
+        *responder_estimate = (ResponderEstimate){.version = -1, .key = {Py_NewRef(key), Py_XNewRef(earlier)}};
+        *index = self->responder_estimates.count;
+        *PUSH(self->responder_estimates) = responder_estimate;
     }
-    return self->outlooks.at[*index];
+    return self->responder_estimates.at[*index];
 }
 
-static const Way *way_over(const Outlook *outlook, Arc *arc) {
-    for (int i = 0; i < outlook->width; i++)
-        if (outlook->ways[i].arc == arc) return &outlook->ways[i];
+static const Way *way_over(const ResponderEstimate *responder_estimate, Arc *arc) {
+    for (int i = 0; i < responder_estimate->width; i++)
+        if (responder_estimate->ways[i].arc == arc) return &responder_estimate->ways[i];
     return NULL;
 }
 
 /* The chance that a tree has neither this arc nor one that is balanced with it. */
-static double doubt_about(const Outlook *outlook, Arc *arc) {
+static double doubt_about(const ResponderEstimate *responder_estimate, Arc *arc) {
     Py_ssize_t twins = PySet_GET_SIZE(OF(arc, Arc_twins));
-    const Way *own = way_over(outlook, arc);
+    const Way *own = way_over(responder_estimate, arc);
     double balanced = 0;
-    for (const Way *way = outlook->ways; twins && way < outlook->ways + outlook->width; way++)
+    for (const Way *way = responder_estimate->ways; twins && way < responder_estimate->ways + responder_estimate->width; way++)
         if (ARE_TWINS(arc, way->arc)) balanced += way->chance, twins--;
     return 1 - (own ? own->chance : 0) - balanced;
 }
@@ -69,15 +69,15 @@ static int by_chance(const void *first, const void *second) {
     return a->chance == b->chance ? a->order - b->order : a->chance < b->chance ? 1 : -1;
 }
 
-static void forget_ways(Outlook *outlook) {
-    while (outlook->width) Py_DECREF(outlook->ways[--outlook->width].arc);
-    PyMem_Free(outlook->ways);
+static void forget_ways(ResponderEstimate *responder_estimate) {
+    while (responder_estimate->width) Py_DECREF(responder_estimate->ways[--responder_estimate->width].arc);
+    PyMem_Free(responder_estimate->ways);
 }
 
 /* `levels` are those of ever longer stretches, and the last is weighed. */
-static void weigh(Stretches *self, Node *node, Outlook **levels, int depth) {
+static void weigh(Stretches *self, Node *node, ResponderEstimate **levels, int depth) {
     static Table orders;
-    Outlook *outlook = levels[depth - 1];
+    ResponderEstimate *responder_estimate = levels[depth - 1];
     PyObject *arcs = OF(node, Node_arcs), *arc;
     Way *ways = needed(PyMem_Malloc(PyDict_GET_SIZE(arcs) * sizeof *ways));
     int width = 0;
@@ -101,37 +101,37 @@ static void weigh(Stretches *self, Node *node, Outlook **levels, int depth) {
         total += novelty *= left;
     }
     qsort(ways, width, sizeof *ways, by_chance);
-    forget_ways(outlook);
-    outlook->ways = ways, outlook->width = width, outlook->likely = 0;
-    for (int i = 0; i < width; i++) outlook->likely += (ways[i].chance /= total) >= LEAST_WEIGHT;
-    outlook->novelty = novelty / total;
-    outlook->doubt = width ? doubt_about(outlook, ways[0].arc) : 1;
-    outlook->version = WHOLE(node, Node_version);
-    outlook->due = outlook->total * 5 / 4 + 1;
+    forget_ways(responder_estimate);
+    responder_estimate->ways = ways, responder_estimate->width = width, responder_estimate->likely = 0;
+    for (int i = 0; i < width; i++) responder_estimate->likely += (ways[i].chance /= total) >= LEAST_WEIGHT;
+    responder_estimate->novelty = novelty / total;
+    responder_estimate->doubt = width ? doubt_about(responder_estimate, ways[0].arc) : 1;
+    responder_estimate->version = WHOLE(node, Node_version);
+    responder_estimate->due = responder_estimate->total * 5 / 4 + 1;
 }
 
 /* At `node`, which was reached over `earlier` and then `arc`. */
-static const Outlook *outlook_at(Stretches *self, Node *node, Arc *arc, Arc *earlier) {
-    Outlook *longest = arc && earlier ? found(self, arc, earlier) : NULL;
-    Outlook *outlook = longest ? longest : arc ? found(self, arc, NULL) : NULL;
-    if (!outlook) outlook = kept(self, node, NULL);
-    if (outlook->version != WHOLE(node, Node_version)) {
-        Outlook *levels[3] = {kept(self, node, NULL)};
+static const ResponderEstimate *responder_estimate_at(Stretches *self, Node *node, Arc *arc, Arc *earlier) {
+    ResponderEstimate *longest = arc && earlier ? found(self, arc, earlier) : NULL;
+    ResponderEstimate *responder_estimate = longest ? longest : arc ? found(self, arc, NULL) : NULL;
+    if (!responder_estimate) responder_estimate = kept(self, node, NULL);
+    if (responder_estimate->version != WHOLE(node, Node_version)) {
+        ResponderEstimate *levels[3] = {kept(self, node, NULL)};
         int depth = 1;
         if (longest && (levels[1] = found(self, arc, NULL))) depth++;
-        if (outlook != levels[0]) levels[depth++] = outlook;
+        if (responder_estimate != levels[0]) levels[depth++] = responder_estimate;
         weigh(self, node, levels, depth);
     }
-    return outlook;
+    return responder_estimate;
 }
 
 /* Whether the arc is new after this stretch. */
-static int count(Outlook *outlook, Arc *taken) {
-    Count *count = outlook->counts.at, *end = count + outlook->counts.count;
+static int count(ResponderEstimate *responder_estimate, Arc *taken) {
+    Count *count = responder_estimate->counts.at, *end = count + responder_estimate->counts.count;
     while (count < end && count->arc != taken) count++;
-    if (count == end) *(count = PUSH(outlook->counts)) = (Count){Py_NewRef(taken), 0};
+    if (count == end) *(count = PUSH(responder_estimate->counts)) = (Count){Py_NewRef(taken), 0};
     int is_new = ++count->times == 1;
-    if (++outlook->total >= outlook->due || is_new) outlook->version = -1;
+    if (++responder_estimate->total >= responder_estimate->due || is_new) responder_estimate->version = -1;
     return is_new;
 }
 
@@ -155,12 +155,12 @@ static PyObject *stretches_weigh(Stretches *self, PyObject *args) {
     if (!PyArg_ParseTuple(args, "O!O&O&", NodeType, &node, optional_arc, &arc, optional_arc,
                           &earlier))
         return NULL;
-    const Outlook *outlook = outlook_at(self, node, arc, earlier);
-    PyObject *ways = needed(PyList_New(outlook->width));
-    for (int i = 0; i < outlook->width; i++)
+    const ResponderEstimate *responder_estimate = responder_estimate_at(self, node, arc, earlier);
+    PyObject *ways = needed(PyList_New(responder_estimate->width));
+    for (int i = 0; i < responder_estimate->width; i++)
         PyList_SET_ITEM(ways, i,
-                        needed(Py_BuildValue("Od", outlook->ways[i].arc, outlook->ways[i].chance)));
-    return Py_BuildValue("Nd", ways, outlook->novelty);
+                        needed(Py_BuildValue("Od", responder_estimate->ways[i].arc, responder_estimate->ways[i].chance)));
+    return Py_BuildValue("Nd", ways, responder_estimate->novelty);
 }
 
 static PyObject *stretches_new(PyTypeObject *type, PyObject *args, PyObject *keywords) {
@@ -173,16 +173,16 @@ static PyObject *stretches_new(PyTypeObject *type, PyObject *args, PyObject *key
 }
 
 static void stretches_free(Stretches *self) {
-    while (self->outlooks.count) {
-        Outlook *outlook = self->outlooks.at[--self->outlooks.count];
-        forget_ways(outlook);
-        for (int i = 0; i < outlook->counts.count; i++) Py_DECREF(outlook->counts.at[i].arc);
-        Py_DECREF(outlook->key[0]);
-        Py_XDECREF(outlook->key[1]);
-        PyMem_Free(outlook->counts.at);
-        PyMem_Free(outlook);
+    while (self->responder_estimates.count) {
+        ResponderEstimate *responder_estimate = self->responder_estimates.at[--self->responder_estimates.count];
+        forget_ways(responder_estimate);
+        for (int i = 0; i < responder_estimate->counts.count; i++) Py_DECREF(responder_estimate->counts.at[i].arc);
+        Py_DECREF(responder_estimate->key[0]);
+        Py_XDECREF(responder_estimate->key[1]);
+        PyMem_Free(responder_estimate->counts.at);
+        PyMem_Free(responder_estimate);
     }
-    PyMem_Free(self->outlooks.at);
+    PyMem_Free(self->responder_estimates.at);
     PyMem_Free(self->index.entries);
     Py_DECREF(self->end);
     Py_TYPE(self)->tp_free(self);
@@ -195,7 +195,7 @@ static PyMethodDef stretches_methods[] = {
 };
 
 static PyTypeObject StretchesType = {
-    PyVarObject_HEAD_INIT(NULL, 0).tp_name = "hopfleet.planner.forecasting._forecast.Outlooks",
+    PyVarObject_HEAD_INIT(NULL, 0).tp_name = "hopfleet.planner.forecasting._forecast.ResponderEstimates",
     .tp_basicsize = sizeof(Stretches),
     .tp_flags = Py_TPFLAGS_DEFAULT | Py_TPFLAGS_BASETYPE,
     .tp_new = stretches_new,

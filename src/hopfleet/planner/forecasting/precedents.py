@@ -60,7 +60,8 @@ class Precedents:
 
 
 def _turns(tree: Tree) -> Iterator[Arc]:
-    """Its spines' steps at routers that have a choice. A guess would only vouch for itself."""
+    """Its reference paths' steps at routers that have a choice. A guess would only vouch for
+    itself."""
     tree.refresh()
     for node, (arc, *_) in tree.next.items():
         if len(node.arcs) > 1 and not tree.is_guessed(arc):

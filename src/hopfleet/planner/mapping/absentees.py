@@ -21,7 +21,7 @@ from hopfleet.planner.mapping.route import Route
 from hopfleet.planner.model.tree import Destination, Tree
 from hopfleet.planner.paths.membership import Table
 from hopfleet.planner.paths.steps.spanning import Spanning
-from hopfleet.planner.paths.steps.spines import Spines
+from hopfleet.planner.paths.steps.spines import ReferencePaths
 from hopfleet.planner.paths.tracing.tracer import Tracer
 from hopfleet.planner.probing import Unsent
 
@@ -58,11 +58,11 @@ class Absentees:
         self,
         tracer: Tracer,
         spanning: Spanning,
-        spines: Spines,
+        spines: ReferencePaths,
         saved: Findings,
         outdate: Callable[[Iterable[int]], None],
     ) -> None:
-        self._tracer, self._spanning, self._spines = tracer, spanning, spines
+        self._tracer, self._spanning, self._reference_paths = tracer, spanning, spines
         self._lacks: list[Lack] = []
         self._classes: dict[int, Lack] = {}  # by prefix
         self._table, self._outdate = Table(tracer), outdate
@@ -179,7 +179,7 @@ class Absentees:
         if not tree.ingresses:
             return []
         destination.learn_networks()
-        route = Route(tracer, self._spines, self._table, tree, size := len(lack.members))
+        route = Route(tracer, self._reference_paths, self._table, tree, size := len(lack.members))
         sites = [route.own, *(route.add_site(tail, size) for tail in tails)]
         for site in sites:
             await site.written

@@ -19,7 +19,7 @@ from hopfleet.planner.model.last_graph import LastGraph
 from hopfleet.planner.model.tree import Destination
 from hopfleet.planner.paths.steps.passages import Passages
 from hopfleet.planner.paths.steps.spanning import Spanning
-from hopfleet.planner.paths.steps.spines import Spines
+from hopfleet.planner.paths.steps.spines import ReferencePaths
 from hopfleet.planner.paths.tracing.tracer import Stage, Tracer
 from hopfleet.planner.probing import Row
 
@@ -43,7 +43,9 @@ class Mapper:
     ) -> None:
         self.tracer, self.census, self.outdate = tracer, census, outdate
         self.spanning = spanning.of(tracer) if spanning else Spanning(tracer)
-        self._crew = crew = Crew(tracer, census, self.spanning, Spines(tracer), placed, outdate)
+        self._crew = crew = Crew(
+            tracer, census, self.spanning, ReferencePaths(tracer), placed, outdate
+        )
         self.leads = crew.leads
         self.absentees = Absentees(tracer, crew.spanning, crew.spines, saved, outdate)
         self._targets, self._replaces = targets, replaces

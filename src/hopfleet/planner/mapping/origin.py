@@ -21,7 +21,7 @@ from hopfleet.planner.model.tree import Destination, Tree
 from hopfleet.planner.paths.membership import Difference, Table
 from hopfleet.planner.paths.steps.past_targets import look_past_targets
 from hopfleet.planner.paths.steps.spanning import Spanning
-from hopfleet.planner.paths.steps.spines import Spines
+from hopfleet.planner.paths.steps.spines import ReferencePaths
 from hopfleet.planner.paths.tracing.leads import Leads, note_ends
 from hopfleet.planner.paths.tracing.tracer import Stage, Tracer
 from hopfleet.planner.probing import Unsent
@@ -45,7 +45,7 @@ class Crew:
     tracer: Tracer
     census: Census
     spanning: Spanning
-    spines: Spines
+    spines: ReferencePaths
     placed: Mapping[int, Address]  # prefixes that a predecessor has put in a tree, and last hops
     outdate: Callable[[Iterable[int]], None]
 

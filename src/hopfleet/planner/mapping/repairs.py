@@ -297,6 +297,6 @@ class Repairs:
             for vantage in sorted(vantages):
                 note("joins", name, vantage, -1)
             note("onward", name, None, None, 0)
-            kept = set[Address]().union(*map(rows.spine, rows.joins.keys() - vantages))
+            kept = set[Address]().union(*map(rows.reference_path, rows.joins.keys() - vantages))
             for near in filter(kept.__contains__, rows.onward):
                 note("onward", name, near, *rows.onward[near])

@@ -11,12 +11,12 @@ from hopfleet.planner.last_hops import End
 from hopfleet.planner.model.graph import Interface, Node
 from hopfleet.planner.model.tree import Tree
 from hopfleet.planner.paths.membership import Comparison, Difference, Part, Sign, Table
+from hopfleet.planner.paths.steps.attaching import Border, graft
 from hopfleet.planner.paths.steps.checks import check_steps
-from hopfleet.planner.paths.steps.grafting import Border, graft
 from hopfleet.planner.paths.steps.loops import turn_back
 from hopfleet.planner.paths.steps.reply_sources import ask_for_reply_sources
 from hopfleet.planner.paths.steps.search import Search
-from hopfleet.planner.paths.steps.spines import Spines
+from hopfleet.planner.paths.steps.spines import ReferencePaths
 from hopfleet.planner.paths.steps.uplinks import check_uplinks
 from hopfleet.planner.paths.tracing.long_ways import trace_back
 from hopfleet.planner.paths.tracing.tracer import Tracer
@@ -39,7 +39,7 @@ class Route:
     def __init__(
         self,
         tracer: Tracer,
-        spines: Spines,
+        spines: ReferencePaths,
         table: Table,
         tree: Tree,
         prefixes: int,
@@ -48,11 +48,11 @@ class Route:
     ) -> None:
         self.tree = tree
         self.joined = {} if joined is None else joined  # the block's prefixes, with their trees
-        self._tracer, self._spines, self._table = tracer, spines, table
+        self._tracer, self._reference_paths, self._table = tracer, spines, table
         self._border = Border(tree)
         self.comparison = Comparison(tracer, table, tree, Part.OUTER, prefixes)
         self.forks = Comparison(tracer, table, tree, Part.FORKS, prefixes)
-        self._entrances: list[Interface] = []  # ingresses lie on spines only
+        self._entrances: list[Interface] = []  # ingresses lie on reference paths only
         self._shown: set[Interface] = set()
         self.own = Site(tree, prefixes, tracer.tasks.spawn(self._grow(prefixes, spanned)))
         self._sites: dict[Hashable, Site] = {tree.goal: self.own}
@@ -98,12 +98,14 @@ class Route:
         return await site.comparison.strangers(ends)
 
     def signs_against(self, other: Tree) -> list[Sign]:
-        """A few routers on its spines that another class's tree does not pass."""
+        """A few routers on its reference paths that another class's tree does not pass."""
         tree, signs = self.tree, dict[Node, Sign]()
         for each in tree, other:
             each.refresh()
         for start, [(vantage, hop)] in tree.ingresses.items():
-            for arc in takewhile(lambda k: k.near not in other.inside, tree.spine(start.node)):
+            for arc in takewhile(
+                lambda k: k.near not in other.inside, tree.reference_path(start.node)
+            ):
                 hop += arc.length
                 if arc.far not in other.next and arc.links and arc.far in tree.next:
                     signs.setdefault(arc.far, Sign(tree.prefix, vantage, hop, arc.links[0].far))
@@ -139,7 +141,7 @@ class Route:
             self._border.guess()
         await self._explore(self.tree, prefixes)
         self._entrances = self.tree.entrances()
-        self._shown |= self._spines.write(self.tree)
+        self._shown |= self._reference_paths.write(self.tree)
         self._note_leader(self.tree)
 
     async def _grow_tail(self, tail: Tree, prefixes: int) -> None:
@@ -151,7 +153,7 @@ class Route:
         await Search(self._tracer, tail, prefixes).enter(self._entrances)
         if not tail.loops:  # the later grafts have inferred steps too
             await check_steps(self._tracer, tail, prefixes)
-        self._spines.write_tail(tail, self.tree, self._shown)
+        self._reference_paths.write_tail(tail, self.tree, self._shown)
         if not tail.loops:  # which joins once a successor need not turn back
             self._note_leader(tail)
 

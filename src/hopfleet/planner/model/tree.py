@@ -62,7 +62,8 @@ class Tree:
     """Toward `prefix`, which is also its id, and whose last hop is `goal`.
 
     Vantages enter it at its `ingresses`. A *tail* holds only the last hops, and has a `base` that
-    leads to its ingresses. The first next hop of each router makes one flow's path, the *spine*.
+    leads to its ingresses. The first next hop of each router makes one flow's path, the *reference
+    path*.
     """
 
     def __init__(
@@ -82,7 +83,9 @@ class Tree:
         destination.leaders.add(prefix)
         self.next: dict[Node, list[Arc]] = {}  # the best attested first
         self.ingresses: dict[Interface, list[Place]] = {}
-        self.outside: set[Node] = set()  # on its spines, and before the ingresses of its tails
+        self.outside: set[Node] = (
+            set()
+        )  # on its reference paths, and before the ingresses of its tails
         self.inside: set[Node] = set()  # from those ingresses on
         self.missed_ingresses: set[Interface] = (
             set()
@@ -96,7 +99,7 @@ class Tree:
         self.precedents = b""  # the earlier trees that are most like it; see precedents.py
         self.last: LastTree | None = None  # the last map's
         self.measurers: dict[Arc, Callable[[], object]] = {}  # the walk that tries a silent one
-        self.revisions = 0  # of its spines
+        self.revisions = 0  # of its reference paths
         self.mendings = 0  # walks that have gone on along its doubted steps
         self._graph = graph
         self._moves = len(graph.moves)
@@ -130,8 +133,8 @@ class Tree:
         return not known
 
     def prefer(self, arc: Arc) -> None:
-        """Make one of its steps the spine's, unless that would close a cycle."""
-        if not any(each.far is arc.near for each in self.spine(arc.far)):
+        """Make one of its steps the reference path's, unless that would close a cycle."""
+        if not any(each.far is arc.near for each in self.reference_path(arc.far)):
             arcs = self.next[arc.near]
             arcs.remove(arc)
             arcs.insert(0, arc)
@@ -161,7 +164,7 @@ class Tree:
         return base is not None and not all(map(base.has, self.next[node]))
 
     def entrances(self) -> list[Interface]:
-        """The routers that lead into the last network, on a spine or on a branch."""
+        """The routers that lead into the last network, on a reference path or on a branch."""
         self.refresh()
         owns = self.destination.owns
         inner = {
@@ -206,7 +209,11 @@ class Tree:
         end = self._graph.end
         if far is not end and far.node not in self.next:
             known = [k for k in far.after.values() if k.far.node in self.next or k.far is end]
-            known = [k for k in known if all(far.node is not a.far for a in self.spine(k.far.node))]
+            known = [
+                k
+                for k in known
+                if all(far.node is not a.far for a in self.reference_path(k.far.node))
+            ]
             if known:
                 link = max(known, key=lambda k: (k.far in self.answered, k.far is not end, k.flows))
                 self.add(link, Evidence.GUESSED)
@@ -233,7 +240,7 @@ class Tree:
             self._graph.join_leaves(end, link.far)
         self.refresh()
 
-    def spine(self, node: Node) -> Iterator[Arc]:
+    def reference_path(self, node: Node) -> Iterator[Arc]:
         """One flow's way from `node`, as far as it is known."""
         for _ in range(constants.LONGEST_PATH):
             if (arcs := self.next.get(node)) is None:

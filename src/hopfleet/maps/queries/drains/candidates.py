@@ -1,4 +1,5 @@
-"""The vantages and trees whose spine may touch a router or a link, found without walking them.
+"""The vantages and trees whose reference path may touch a router or a link, found without walking
+them.
 
 One with its own crossing is settled by marking approaches and onward steps. Any other can touch
 only if its path in the base does, or if its tree holds the subject.

@@ -1,9 +1,9 @@
 """About how many pairs have a branch across a router or a link, in seconds on a map of any size.
 
 A tree's members share their paths, so the unit of work is a vantage and a tree. All branches are
-worked out for those whose spine comes near the subject. If they are too many, that is done for a
-sample, which only corrects a count of the spines: those are far quicker to count. Last, a
-pair that was probed itself can have branches that its tree's other members lack.
+worked out for those whose reference path comes near the subject. If they are too many, that is done
+for a sample, which only corrects a count of the reference paths: those are far quicker to count.
+Last, a pair that was probed itself can have branches that its tree's other members lack.
 """
 
 import numpy as np
@@ -86,21 +86,22 @@ class _Tally:
                 for row, found in enumerate(self._uses(vantages, trees)):
                     self._add(row, vantages, trees, found)
             return
-        spines = self._spines()
+        spines = self._reference_paths()
         self._add(ANY, *spines)
         self._estimate_sole(*spines)
         for vantages, trees, weights in nearby.draw(MAX_WIDENED // 2):
-            aside = self._uses(vantages, trees)[ANY] & ~self._on_spine(
+            aside = self._uses(vantages, trees)[ANY] & ~self._on_reference_path(
                 vantages, trees, self._subject.touches
             )
             self._add(ANY, vantages, trees, weights * aside)
 
     def _add_lent(self, comes_near: Touches) -> None:
-        """A tree's own prefix lends its replies to the members, wherever their spine runs."""
+        """A tree's own prefix lends its replies to the members, wherever their reference path
+        runs."""
         lenders = self.seen[self.trees[ix.high(self.seen)] == ix.high(self.seen)]
         stride = -(-len(lenders) // MAX_PROBED) or 1
         vantages, trees = ix.low(lenders[::stride]), ix.high(lenders[::stride])
-        if (afar := ~self._on_spine(vantages, trees, comes_near)).any():
+        if (afar := ~self._on_reference_path(vantages, trees, comes_near)).any():
             for row, found in enumerate(self._uses(vantages[afar], trees[afar])):
                 self._add(row, vantages[afar], trees[afar], found * stride)
 
@@ -133,7 +134,7 @@ class _Tally:
             self.by_vantage[row] = np.bincount(vantages, found[row], self._vantages)
 
     def _surroundings(self) -> Array:
-        """The addresses by which a spine that misses the subject may yet lead to it."""
+        """The addresses by which a reference path that misses the subject may yet lead to it."""
         index, links = self._index, self._index.links
         near = _forks(index, self._subject)
         ends = self._subject.touches(np.full(len(near), END), np.arange(len(near)))
@@ -145,17 +146,18 @@ class _Tally:
         near[index.stand_ins.address[known[index.stand_ins.shown]]] = True
         return mask(near)
 
-    def _spines(self) -> list[Array]:
-        """The vantages, trees and weights of the spines that cross the subject."""
+    def _reference_paths(self) -> list[Array]:
+        """The vantages, trees and weights of the reference paths that cross the subject."""
         grafts = self._candidates(self._subject.touches, False)
         found = [(ix.low(grafts.crossed), ix.high(grafts.crossed), np.ones(len(grafts.crossed)))]
         for vantages, trees, weights in grafts.draw(MAX_WALKS):
-            hit = self._on_spine(vantages, trees, self._subject.touches)
+            hit = self._on_reference_path(vantages, trees, self._subject.touches)
             found.append((vantages[hit], trees[hit], weights[hit]))
         return list(map(np.concatenate, zip(*found, strict=True)))
 
     def _estimate_sole(self, vantages: Array, trees: Array, weights: Array) -> None:
-        """Each vantage's and tree's spines, times the share of its sampled ones that are sole."""
+        """Each vantage's and tree's reference paths, times the share of its sampled ones that are
+        sole."""
         most = min(len(trees), MAX_WIDENED // 2)
         rows = np.sort(np.random.default_rng(0).choice(len(trees), most, replace=False))
         vantages, trees, weights = vantages[rows], trees[rows], weights[rows]
@@ -180,13 +182,13 @@ class _Tally:
         np.add.at(self.by_vantage[row], vantages, weights * self._members[trees])
         np.add.at(self.by_tree[row], trees, weights)
 
-    def _on_spine(self, vantages: Array, trees: Array, touches: Touches) -> Array:
+    def _on_reference_path(self, vantages: Array, trees: Array, touches: Touches) -> Array:
         cells = walk(self._index, vantages, self._deputy[trees])
         return np.asarray(touches(answering_before(cells), cells).any(axis=1))
 
 
 def _forks(index: ix.Index, subject: Subject) -> Array:
-    """The addresses at which a branch may leave a spine for the subject."""
+    """The addresses at which a branch may leave a reference path for the subject."""
     links, steps, leads = index.links, index.steps, index.leads
     near = np.zeros(len(index.addresses.router), bool)
     near[links.near[subject.touches(links.near, links.far)]] = True

@@ -32,10 +32,10 @@ def mask(chosen: Array) -> Array:
 
 
 def has_unknown_part(index: ix.Index, pairs: Pairs) -> Array:
-    return ~is_complete(_spines(index, pairs))
+    return ~is_complete(_reference_paths(index, pairs))
 
 
-def _spines(index: ix.Index, pairs: Pairs) -> Array:
+def _reference_paths(index: ix.Index, pairs: Pairs) -> Array:
     return as_cells(engine_of(index).spines(pairs, True)[0])
 
 
@@ -93,7 +93,7 @@ class Subject:
             found[[SOLE, UNSEARCHED]] |= wide[[SOLE, UNSEARCHED]] & found[UNDECIDED]
             found[SEEN_ROUND] &= wide[SEEN_ROUND]
             found[[BY_ALIAS, SOLE_BY_ALIAS]] = wide[[ANY, SOLE]] & ~found[ANY]
-        cells, is_left = _spines(self._index, pairs), ~found[ANY] & ~found[BY_ALIAS]
+        cells, is_left = _reference_paths(self._index, pairs), ~found[ANY] & ~found[BY_ALIAS]
         found[UNTOLD] = ~is_complete(cells) & is_left
         if self.unseen:
             found[UNSEEN] = self.unseen.may_pass(pairs.prefixes, cells) & is_left & ~found[UNTOLD]

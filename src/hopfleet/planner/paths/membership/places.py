@@ -83,14 +83,14 @@ class _Paths:
 
     def __init__(self, tracer: Tracer, tree: Tree, vantage: int) -> None:
         self._vantage, self._tree, self._end = vantage, tree, tracer.graph.end.node
-        self.spine: dict[Arc, int] = {}  # with the hop that each leads to
+        self.reference_path: dict[Arc, int] = {}  # with the hop that each leads to
         self.forks: dict[_Fork, tuple[list[Arc], int]] = {}
         self._layers: defaultdict[int, list[Arc]] = defaultdict(list)
         self._nearest: dict[Node, int] = {}
         start = node = tracer.graph.vantages[vantage].node
         hop = 0
-        while (arcs := self._onward(node)) and arcs[0] not in self.spine:
-            self.spine[arcs[0]] = hop = hop + arcs[0].length
+        while (arcs := self._onward(node)) and arcs[0] not in self.reference_path:
+            self.reference_path[arcs[0]] = hop = hop + arcs[0].length
             node = arcs[0].far
         seen, queue = {(start, 0)}, [(start, 0)]
         for node, hop in queue:
@@ -118,7 +118,7 @@ class _Paths:
     def along(self, arc: Arc) -> Iterator[Place]:
         """A router may answer for another prefix at a silent hop, and the next hop not show it.
         Where some of the tree's own flows meet one, the map claims no silence anyway."""
-        hop, far = self.spine[arc], arc.links[0].far
+        hop, far = self.reference_path[arc], arc.links[0].far
         for at in range(max(hop - arc.length, 1) + 1, hop):
             if not self._layers[at]:
                 yield Place(self._vantage, at, [far], {None}, beyond=hop)
@@ -192,7 +192,7 @@ class Panel:
             self._vantages.add(vantage)
             paths = _Paths(tracer, tree, vantage)
             owner = self._owners[-1] + 1 if self._owners else 0
-            for arc in filter(self._has, paths.spine):
+            for arc in filter(self._has, paths.reference_path):
                 for n, place in enumerate(paths.along(arc)):
                     if place.hop <= constants.OWN_HOPS:
                         self._uplinks.append(place)

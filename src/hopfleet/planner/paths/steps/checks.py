@@ -36,7 +36,9 @@ async def check_steps(tracer: Tracer, tree: Tree, prefixes: int = 0) -> None:
                 checks.append(_check_step(tracer, tree, arc.links[0]))
             elif tracer.is_hot(arc.links[0].far):
                 continue
-            elif avoided and any(k.far in avoided for k in islice(tree.spine(near), _LEADING_IN)):
+            elif avoided and any(
+                k.far in avoided for k in islice(tree.reference_path(near), _LEADING_IN)
+            ):
                 checks.append(_check_step(tracer, tree, arc.links[0]))
             elif tree.base and near in tree.base.outside and not tree.base.has(arc):
                 checks.append(_check_step(tracer, tree, arc.links[0]))  # it turns all passers off
@@ -49,7 +51,7 @@ async def check_steps(tracer: Tracer, tree: Tree, prefixes: int = 0) -> None:
 
 def _chance(tracer: Tracer, arc: Arc) -> float:
     """That another tree through its router takes it."""
-    return tracer.stretches.outlook(arc.near, None, None).chances.get(arc, 0.0)
+    return tracer.stretches.responder_estimate(arc.near, None, None).chances.get(arc, 0.0)
 
 
 def _has_rival(arc: Arc) -> bool:

@@ -63,7 +63,9 @@ def worth_for_paths(tree: Tree, arc: Arc, prefixes: float) -> float:
     the router's other arcs. Near the end, it may enter the last network by links of its own."""
     if all(map(tree.has, arc.twins)):
         return PATH_WORTH * prefixes * (len(arc.near.arcs) > len(tree.next[arc.near]))
-    is_near = bool(tree.base) or len([*islice(tree.spine(arc.far), NEAR_END + 1)]) <= NEAR_END
+    is_near = (
+        bool(tree.base) or len([*islice(tree.reference_path(arc.far), NEAR_END + 1)]) <= NEAR_END
+    )
     return PATH_WORTH * prefixes * LIKELIER + STRETCH_WORTH * is_near
 
 

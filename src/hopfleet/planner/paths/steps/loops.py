@@ -101,8 +101,10 @@ class _Loop:
         tracer, tree, proving = self._tracer, self._tree, self._tracer.proving
         flow = tracer.flows.draw(vantage, self._prefix, tree.destination.rank)
         if not (hop := self._hops.get(vantage)):
-            spine = (tree.base or tree).spine(tracer.graph.vantages[vantage].node)
-            hop = min(sum(k.length for k in spine) + constants.LONG_LOOK, constants.LONGEST_PATH)
+            reference_path = (tree.base or tree).reference_path(tracer.graph.vantages[vantage].node)
+            hop = min(
+                sum(k.length for k in reference_path) + constants.LONG_LOOK, constants.LONGEST_PATH
+            )
         likely = self._ways_back if vantage in self._hops else self._beside
         with suppress(Unsent):
             if not (one := await self._ask(flow, hop, [*likely] or _around(tree.goal))):

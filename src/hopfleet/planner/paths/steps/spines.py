@@ -10,7 +10,7 @@ from hopfleet.planner.paths.tracing.proving import router_of
 from hopfleet.planner.paths.tracing.tracer import Tracer
 
 
-class Spines:
+class ReferencePaths:
     """The start of a path is shared with the vantage's other paths, as a *head*. The rest is shared
     with the tree's other vantages."""
 
@@ -29,7 +29,7 @@ class Spines:
             self._erase(tree)
         passes: dict[Node, int] = {}
         for ingress in tree.ingresses:
-            for arc in tree.spine(ingress.node):
+            for arc in tree.reference_path(ingress.node):
                 times = passes[arc.far] = passes.get(arc.far, 0) + 1
                 if times > constants.SHARED_BY:
                     break

@@ -40,7 +40,11 @@ def _uplinks(tree: Tree) -> dict[int, Link]:
     tree.refresh()
     found = {}
     for start, [(vantage, _)] in tree.ingresses.items():
-        arcs = [arc for arc in islice(tree.spine(start.node), 2) if arc.links and not arc.between]
+        arcs = [
+            arc
+            for arc in islice(tree.reference_path(start.node), 2)
+            if arc.links and not arc.between
+        ]
         if len(arcs) == 2 and arcs[1].far.before:  # which its end has not
             found[vantage] = arcs[1].links[0]
     return found

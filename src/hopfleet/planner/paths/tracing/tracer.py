@@ -263,8 +263,8 @@ class Tracer:
         """Unless it has seen a router of its path take turns with another."""
         if vantage not in self.proving.unsteady:
             return True
-        spine = (tree.base or tree).spine(self.graph.vantages[vantage].node)
-        views = ((vantage, each.address) for arc in spine for each in arc.interfaces)
+        reference_path = (tree.base or tree).reference_path(self.graph.vantages[vantage].node)
+        views = ((vantage, each.address) for arc in reference_path for each in arc.interfaces)
         return self.proving.wavering_from.isdisjoint(views)
 
     def steadiest(self, tree: Tree, places: list[Place]) -> list[Place]:

@@ -72,7 +72,7 @@ class Walk:
             arc = leg.hop is None and leg.near.node.arcs.get((leg.far.node, leg.between))
             yield arc or len(leg.between) + 1
         if self._step == "span":
-            yield from self._tree.spine(legs[-1].far.node)
+            yield from self._tree.reference_path(legs[-1].far.node)
 
     async def _holds(self, last: _Leg) -> bool:
         if last.far is not self._graph.end or last.hop is None:
@@ -198,7 +198,7 @@ class Walk:
             tree.mendings >= constants.STRIKES or self._flow.vantage in tracer.proving.unsteady
         ):
             return False
-        if not any(map(tracer.is_doubted, tree.spine(at.node))):
+        if not any(map(tracer.is_doubted, tree.reference_path(at.node))):
             return False
         tree.mendings += not self._is_mending
         self._is_mending = True

@@ -64,7 +64,7 @@ def first_probe(tracer: Tracer, last: LastTree, walk: PlannedWalk, bearable: flo
 
 
 def _way(last: LastTree, node: Node) -> Iterator[tuple[int, list[Link]]]:
-    """Each router's steps along the spine, after the hop that the first leads to."""
+    """Each router's steps along the reference path, after the hop that the first leads to."""
     hop = 0
     while links := last.links.get(node):
         node, hop = links[0].far.node, hop + links[0].arc.length
@@ -75,6 +75,6 @@ def _doubt(tracer: Tracer, links: list[Link], arc: Arc | None, earlier: Arc | No
     """That a router takes none of its last steps, after `earlier` and `arc`."""
     if len((node := links[0].near.node).arcs) > constants.HUB_ARCS:
         return 1 - MOST_TRUST
-    usual = tracer.stretches.outlook(node, arc, earlier).chances
+    usual = tracer.stretches.responder_estimate(node, arc, earlier).chances
     taken = {link.arc for link in links} | links[0].arc.twins
     return (1 - MOST_TRUST) * (1 - sum([chance for k, chance in usual.items() if k in taken]))

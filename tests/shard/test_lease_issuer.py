@@ -1,4 +1,4 @@
-"""A lessor and agents' sessions, joined in memory."""
+"""A lease issuer and agents' sessions, joined in memory."""
 
 from functools import partial
 from random import Random
@@ -8,13 +8,13 @@ import pytest
 from hopfleet.agent.session import MAX_ASK_RESULTS, SETTLE_S, Session
 from hopfleet.core.job import Job, Settings, Vantage
 from hopfleet.core.probes import Method, Outcome, Probe, Result
-from hopfleet.shard.lessor import (
+from hopfleet.shard.lease_issuer import (
     DEAD_AFTER_S,
     FLEET_MESSAGES_PER_S,
     NO_VANTAGE,
     REST_AFTER_S,
     SHARD_BEATS_PER_S,
-    Lessor,
+    LeaseIssuer,
 )
 
 NAMES = [f"v{index}" for index in range(300)]
@@ -29,7 +29,7 @@ def result(id):
 class Bench:
     def __init__(self, job=JOB):
         self.now, self.random = 0.0, Random(0)
-        self.lessor = Lessor(job, 1, 1, self.now)
+        self.lease_issuer = LeaseIssuer(job, 1, 1, self.now)
         self.sessions, self.deaf = {}, False  # and the delay of each
         self.leased, self.received, self.saved, self.expired = [], [], [], []
         self.grants, self.held_s = [], 0.0
@@ -52,7 +52,7 @@ class Bench:
             self.saved += [each.id for each in saved]
 
     def deliver(self, ask):
-        _, results = self.lessor.receive(ask, partial(self.accept, ask.vantage), self.now)
+        _, results = self.lease_issuer.receive(ask, partial(self.accept, ask.vantage), self.now)
         self.received += [each.id for each in results]
 
     def ask(self, name="v0"):
@@ -61,21 +61,21 @@ class Bench:
 
     def lease(self, id, ahead_s=0.1, vantage=0):
         probe = Probe(id, Method.UDP, bytes(16), 0, 1, self.now + ahead_s, 1.0)
-        self.lessor.lease(vantage, probe)
+        self.lease_issuer.lease(vantage, probe)
 
     def save(self):
-        self.lessor.cut()
-        self.lessor.mark_saved()
+        self.lease_issuer.cut()
+        self.lease_issuer.mark_saved()
 
     def wait(self, seconds=TICK_S, asking=True, is_needed=True):
         for _ in range(round(seconds / TICK_S)):
-            self.lessor.dispatch(self.now)
+            self.lease_issuer.dispatch(self.now)
             for name, (session, delay_s) in self.sessions.items():
                 if asking and session.is_due(self.now - delay_s):
                     self.ask(name)
             self.now += TICK_S
-            self.expired += self.lessor.expire(self.now)
-            self.lessor.note_need(is_needed, self.now)
+            self.expired += self.lease_issuer.expire(self.now)
+            self.lease_issuer.note_need(is_needed, self.now)
 
 
 @pytest.fixture
@@ -97,8 +97,8 @@ def test_a_lone_lease_leaves_at_once_and_ends_with_its_result(bench):
 
 def test_an_idle_pair_speaks_once_a_beat_and_stays_in_touch(bench):
     bench.wait(20)
-    assert bench.lessor.counters["grants"] <= 20 / bench.lessor.beat_s + 1
-    assert bench.lessor.alive == [0] and bench.session.silent_at > bench.now
+    assert bench.lease_issuer.counters["grants"] <= 20 / bench.lease_issuer.beat_s + 1
+    assert bench.lease_issuer.alive == [0] and bench.session.silent_at > bench.now
 
 
 def test_many_leases_may_be_held_but_never_past_their_slots(bench):
@@ -107,15 +107,17 @@ def test_many_leases_may_be_held_but_never_past_their_slots(bench):
     for tick in range(300):
         for id in range(400 * tick, 400 * tick + 400):
             vantage = bench.random.randrange(len(NAMES))
-            bench.lease(id, bench.random.uniform(0.5, 2) * bench.lessor.notice_s(vantage), vantage)
+            bench.lease(
+                id, bench.random.uniform(0.5, 2) * bench.lease_issuer.notice_s(vantage), vantage
+            )
         bench.grants.clear()
         bench.wait()
         assert all(p.slot >= g.clock + g.spare_s for g in bench.grants for p in g.probes)
     hold_s, gap_s = max(g.spare_s for g in bench.grants if g.probes), len(NAMES) / 400 * TICK_S
     assert len(NAMES) / (hold_s + gap_s) == pytest.approx(FLEET_MESSAGES_PER_S, rel=0.2)
-    assert bench.lessor.counters["leases_missed"] == 0
+    assert bench.lease_issuer.counters["leases_missed"] == 0
     bench.wait(4)
-    assert bench.lessor.lead_s < 0.01
+    assert bench.lease_issuer.lead_s < 0.01
 
 
 def test_a_shard_that_is_behind_lets_more_leases_gather(bench):
@@ -124,20 +126,20 @@ def test_a_shard_that_is_behind_lets_more_leases_gather(bench):
     notices = []
     for is_behind in False, True, False:
         for _ in range(250):
-            bench.lessor.note_pace(TICK_S, is_behind)
+            bench.lease_issuer.note_pace(TICK_S, is_behind)
         for id in range(20_000):
             bench.lease(id, ahead_s=0.3, vantage=id % len(NAMES))
         bench.wait(0.3)
-        notices.append(bench.lessor.notice_s(0))
+        notices.append(bench.lease_issuer.notice_s(0))
     assert 2 * max(notices[0], notices[2]) < notices[1] < 0.25
 
 
 def test_a_small_fleet_on_a_busy_machine_keeps_its_short_round_trips(bench):
     for id in range(500):
-        bench.lessor.note_pace(TICK_S, is_behind=True)
+        bench.lease_issuer.note_pace(TICK_S, is_behind=True)
         bench.lease(id)
         bench.wait()
-    assert bench.lessor.notice_s(0) < 0.03
+    assert bench.lease_issuer.notice_s(0) < 0.03
 
 
 def test_a_relays_hold_does_not_skew_the_clock_or_lengthen_the_lead(bench):
@@ -145,20 +147,20 @@ def test_a_relays_hold_does_not_skew_the_clock_or_lengthen_the_lead(bench):
     session = bench.join("v1")
     bench.wait(5)
     assert session.clock.offset_s == pytest.approx(0, abs=0.002)
-    assert bench.lessor.is_alive(1) and bench.lessor.lead_s < 0.01
+    assert bench.lease_issuer.is_alive(1) and bench.lease_issuer.lead_s < 0.01
 
 
 def test_only_results_in_a_saved_batch_are_acknowledged(bench):
     bench.session.unsaved.append(result(1))
     bench.ask()
-    bench.lessor.cut()
+    bench.lease_issuer.cut()
     bench.session.unsaved.append(result(2))
     bench.wait(3)
     assert bench.saved == []
-    bench.lessor.mark_saved()
-    assert bench.lessor.unsaved_acks and bench.lessor.counters["saved_in_5000ms"] == 1
+    bench.lease_issuer.mark_saved()
+    assert bench.lease_issuer.unsaved_acks and bench.lease_issuer.counters["saved_in_5000ms"] == 1
     bench.wait(0.3)
-    assert (bench.saved, bench.lessor.unsaved_acks) == ([1], False)
+    assert (bench.saved, bench.lease_issuer.unsaved_acks) == ([1], False)
 
 
 def test_live_results_leave_no_agent_waiting_for_word(bench):
@@ -170,9 +172,9 @@ def test_live_results_leave_no_agent_waiting_for_word(bench):
         live.live = True
         bench.wait()
         bench.save()
-        waits.append(bench.lessor.unsaved_acks)
+        waits.append(bench.lease_issuer.unsaved_acks)
     assert waits[0] and 0 in bench.saved
-    assert not any(waits[round(2 * bench.lessor.beat_s / TICK_S) :])
+    assert not any(waits[round(2 * bench.lease_issuer.beat_s / TICK_S) :])
 
 
 def test_a_repeated_ask_brings_no_result_twice(bench):
@@ -185,7 +187,7 @@ def test_a_repeated_ask_brings_no_result_twice(bench):
 
 def test_a_repeated_grant_leases_nothing_twice(bench):
     grants = []
-    bench.lessor.receive(bench.session.ask(bench.now), grants.append, bench.now)
+    bench.lease_issuer.receive(bench.session.ask(bench.now), grants.append, bench.now)
     bench.lease(1)
     bench.wait(2 * TICK_S, asking=False)
     assert [len(bench.session.accept(grants[0], bench.now)[0]) for _ in range(2)] == [1, 0]
@@ -205,7 +207,7 @@ def test_a_lease_whose_grant_was_lost_is_overdue(bench):
     bench.wait(2)
     assert bench.expired == []
     bench.wait(3)
-    assert (bench.leased, bench.expired, bench.lessor.alive) == ([], [1], [0])
+    assert (bench.leased, bench.expired, bench.lease_issuer.alive) == ([], [1], [0])
 
 
 def test_a_slot_that_has_passed_is_not_handed_out(bench):
@@ -217,20 +219,20 @@ def test_a_slot_that_has_passed_is_not_handed_out(bench):
 
 def test_a_dead_agents_leases_expire_once(bench):
     bench.lease(1)
-    bench.wait(bench.lessor.beat_s + DEAD_AFTER_S + 0.3, asking=False)
-    assert (bench.expired, bench.lessor.alive) == ([1], [])
+    bench.wait(bench.lease_issuer.beat_s + DEAD_AFTER_S + 0.3, asking=False)
+    assert (bench.expired, bench.lease_issuer.alive) == ([1], [])
     bench.lease(2)
     bench.wait(10, asking=False)
     assert bench.expired == [1, 2]
     bench.ask()
-    assert bench.lessor.is_alive(0)
+    assert bench.lease_issuer.is_alive(0)
 
 
 def test_a_restart_gives_back_what_the_old_process_held(bench):
     bench.lease(1)
     bench.wait(2 * TICK_S)
     bench.join("v0")
-    assert bench.lessor.expire(bench.now) == [1]
+    assert bench.lease_issuer.expire(bench.now) == [1]
 
 
 def test_the_shards_own_pause_kills_no_agent(bench):
@@ -238,17 +240,17 @@ def test_the_shards_own_pause_kills_no_agent(bench):
     bench.wait(2 * TICK_S)
     bench.now += 60
     bench.wait(0.3, asking=False)
-    assert (bench.expired, bench.lessor.alive) == ([], [0])
+    assert (bench.expired, bench.lease_issuer.alive) == ([], [0])
 
 
 @pytest.mark.parametrize("epoch", [2, 1])
-def test_a_new_lessor_gets_exactly_the_unsaved_results(bench, epoch):
+def test_a_new_lease_issuer_gets_exactly_the_unsaved_results(bench, epoch):
     bench.session.unsaved.append(result(1))
     bench.ask()
     bench.save()
     bench.session.unsaved.append(result(2))
     bench.wait(0.3)
-    bench.lessor, bench.received = Lessor(JOB, 1, epoch, bench.now), []
+    bench.lease_issuer, bench.received = LeaseIssuer(JOB, 1, epoch, bench.now), []
     bench.wait(2)
     bench.save()
     bench.wait(0.3)
@@ -269,7 +271,7 @@ def test_strangers_and_other_rounds_get_nothing(bench):
     for name, round, vantage in [("nobody", 1, NO_VANTAGE), ("v0", 2, 0)]:
         ask, grants = bench.session.ask(bench.now), []
         ask.vantage, ask.round, ask.results = name, round, [result(9)]
-        assert bench.lessor.receive(ask, grants.append, bench.now) == (vantage, [])
+        assert bench.lease_issuer.receive(ask, grants.append, bench.now) == (vantage, [])
         assert not any(grant.probes for grant in grants)
 
 
@@ -277,10 +279,10 @@ def test_the_lead_is_short_nearby_and_reaches_one_distant_agent(bench):
     for name in NAMES[1:11]:
         bench.join(name)
     bench.wait(1)
-    assert bench.lessor.lead_s < 0.01
+    assert bench.lease_issuer.lead_s < 0.01
     distant = bench.join(NAMES[11], delay_s=0.1)
     bench.wait(2 * SETTLE_S)
-    assert bench.lessor.is_alive(11) and 0.1 < bench.lessor.lead_s < 0.15
+    assert bench.lease_issuer.is_alive(11) and 0.1 < bench.lease_issuer.lead_s < 0.15
     assert distant.clock.offset_s == pytest.approx(0, abs=0.002)
 
 
@@ -289,16 +291,16 @@ def test_a_slow_first_exchange_does_not_set_the_clock(bench):
     bench.sessions["v1"] = session, 0.0
     bench.deliver(session.ask(bench.now - 0.3))
     bench.ask("v1")
-    assert bench.lessor.alive == [0]
+    assert bench.lease_issuer.alive == [0]
     bench.wait()
-    assert bench.lessor.alive == [0, 1]
+    assert bench.lease_issuer.alive == [0, 1]
     assert session.clock.offset_s == pytest.approx(0, abs=0.002)
 
 
 def test_an_agent_unsure_of_the_time_is_not_alive(bench):
     bench.join("v1", delay_s=0.4)
     bench.wait(5)
-    assert bench.lessor.alive == [0]
+    assert bench.lease_issuer.alive == [0]
 
 
 def test_an_agent_that_was_started_twice_has_one_holder_until_that_falls_silent(bench):
@@ -336,13 +338,13 @@ def test_all_shards_that_rest_together_cost_about_one_that_does_not(shards):
     bench = resting(shards)
     bench.wait(600, is_needed=False)
     assert 0 < len(bench.grants) / 600 * shards * len(NAMES) < 2 * SHARD_BEATS_PER_S
-    assert bench.lessor.alive == [0] and not bench.lessor.counters["agents_lost"]
+    assert bench.lease_issuer.alive == [0] and not bench.lease_issuer.counters["agents_lost"]
 
 
 def test_a_shard_that_wakes_leases_only_once_its_clock_has_been_read_again():
     bench = resting(200)
     bench.wait(200, is_needed=False)
-    while bench.now < bench.lessor.awake_at:
+    while bench.now < bench.lease_issuer.awake_at:
         bench.wait()
     bench.lease(7)
     bench.wait()
@@ -352,14 +354,14 @@ def test_a_shard_that_wakes_leases_only_once_its_clock_has_been_read_again():
 def test_an_agent_that_died_during_a_rest_is_missed_as_soon_as_ever():
     bench = resting(200)
     bench.wait(asking=False)
-    bench.wait(bench.lessor.beat_s + DEAD_AFTER_S + 0.3, asking=False)
-    assert bench.lessor.beat_s <= 2 and not bench.lessor.alive
+    bench.wait(bench.lease_issuer.beat_s + DEAD_AFTER_S + 0.3, asking=False)
+    assert bench.lease_issuer.beat_s <= 2 and not bench.lease_issuer.alive
 
 
 def test_an_agent_joins_a_resting_shard_at_once_and_repeats_an_ask_that_is_lost():
     bench = resting(200)
     bench.sessions["v1"] = Session("v1", 1, bench.random), 0.0
     bench.wait(0.5, is_needed=False)
-    assert bench.lessor.alive == [0, 1]
+    assert bench.lease_issuer.alive == [0, 1]
     bench.session.ask(bench.now)
     assert bench.session.is_due(bench.now + 2)

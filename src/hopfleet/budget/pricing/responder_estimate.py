@@ -60,7 +60,7 @@ class _Met(msgspec.Struct, gc=False):
     refused: float = 0.0  # the recent share
 
 
-class Outlook:
+class ResponderEstimate:
     def __init__(self, job: Job, gauges: Gauges, tight: TightLastHops | None = None) -> None:
         self._tight, self._tight_ways = tight, TightWays()
         self.diverted: dict[bytes, float] = {}  # origins, and until when

@@ -12,10 +12,10 @@ from typing import NoReturn
 
 import msgspec
 
-from hopfleet.control.tenure import (
+from hopfleet.control.role_lease import (
     ERA_KEY,
     TERM_S,
-    Tenure,
+    RoleLease,
     Vacancy,
     claim,
     holder_key,
@@ -41,14 +41,14 @@ _FOLLOWED = STATE_KEY, ERA_KEY, holder_key(KEEPER), FITNESS
 log = logging.getLogger(__name__)
 
 
-class Mandate:
+class LeaseRenewal:
     """Ends the process as soon as another holds its role, or its round is over.
 
     Authority also lapses when the fleet's state cannot be read. That is what bounds the delay of
     a pause or a budget cut by one term, even for a holder that is cut off.
     """
 
-    tenure: Tenure
+    role_lease: RoleLease
     state: State
 
     def __init__(self, config: Config, seat: Seat, duty: Duty) -> None:
@@ -77,7 +77,7 @@ class Mandate:
     @property
     def authority_until(self) -> float:
         """On `time.monotonic`. Grant nothing past it."""
-        return min(self.tenure.authority_until, self._confirmed_until)
+        return min(self.role_lease.authority_until, self._confirmed_until)
 
     def _run(self, vacancy: Vacancy | None, floor: int) -> None:
         try:
@@ -89,18 +89,18 @@ class Mandate:
     async def _hold(self, vacancy: Vacancy | None, floor: int) -> None:
         control = self._config.control_store(self._seat.replica)
         payload = msgspec.json.encode(self._seat).decode()
-        tenure = None
-        while tenure is None:
+        role_lease = None
+        while role_lease is None:
             found = vacancy or await wait_for_vacancy(control, KEEPER, early=True)
             while not (vacancy or self.is_ready):
                 await asyncio.sleep(EAGER_S)
-            if not (tenure := await claim(control, found, payload, floor=floor)) and vacancy:
+            if not (role_lease := await claim(control, found, payload, floor=floor)) and vacancy:
                 stop("another took the role first")
-        self.tenure = tenure
+        self.role_lease = role_lease
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._watch(Mirror(control, _FOLLOWED)))
             tasks.create_task(self._feel_pulse())
-            await tenure.keep()
+            await role_lease.keep()
             stop("another holds its role")
 
     async def _feel_pulse(self) -> NoReturn:

@@ -27,7 +27,7 @@ BRANCH_TRIES = 8
 _Test: TypeAlias = Callable[[Flow, Result], Work[bool]]
 
 
-class Meanings:
+class ReplyClassifier:
     def __init__(self, prober: Prober) -> None:
         self._prober = prober
         self._verdicts: dict[tuple[object, ...], Task[bool]] = {}  # by the row that one would note

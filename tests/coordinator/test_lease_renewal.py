@@ -8,8 +8,8 @@ import time
 import msgspec
 import pytest
 
-from hopfleet.control.tenure import wait_for_vacancy
-from hopfleet.coordinator.hosting import mandate
+from hopfleet.control.role_lease import wait_for_vacancy
+from hopfleet.coordinator.hosting import lease_renewal
 from hopfleet.coordinator.state import KEEPER, STATE_KEY, Phase, Round, Seat, State
 from hopfleet.store import Highest
 
@@ -42,15 +42,15 @@ class Control(dict):
 def work(fit, is_stuck):
     async def run():
         control = Control(fit)
-        held = mandate.Mandate(control, Seat("a", "a:1", 1), PROBING.duty)
+        held = lease_renewal.LeaseRenewal(control, Seat("a", "a:1", 1), PROBING.duty)
         await held.claim(await wait_for_vacancy(control, KEEPER), Highest(1, False, False, 0, 0))
         pulse = asyncio.create_task(held.pulse())
         await asyncio.sleep(0.1)
         time.sleep(6) if is_stuck else await asyncio.sleep(6)
         pulse.cancel()
 
-    mandate.FOLLOW_S = mandate.EAGER_S = 0.01
-    mandate.STUCK_S = 1.0
+    lease_renewal.FOLLOW_S = lease_renewal.EAGER_S = 0.01
+    lease_renewal.STUCK_S = 1.0
     asyncio.run(run())
     raise SystemExit(HELD)
 
@@ -69,14 +69,14 @@ def test_a_role_is_held_only_while_the_work_and_the_replica_go_on(fit, is_stuck,
 def recover(is_busy, patience_s):
     async def run():
         control = Control("ab")
-        held = mandate.Mandate(control, Seat("a", "a:1", 1), PROBING.duty)
+        held = lease_renewal.LeaseRenewal(control, Seat("a", "a:1", 1), PROBING.duty)
         await held.claim(await wait_for_vacancy(control, KEEPER), Highest(1, False, False, 0, 0))
         until = time.monotonic() + 3
         while time.monotonic() < until:
             sum(range(10_000)) if is_busy else time.sleep(1)
 
-    mandate.FOLLOW_S = mandate.EAGER_S = 0.05
-    mandate.STUCK_S, mandate.RECOVERY_S = 0.5, patience_s
+    lease_renewal.FOLLOW_S = lease_renewal.EAGER_S = 0.05
+    lease_renewal.STUCK_S, lease_renewal.RECOVERY_S = 0.5, patience_s
     asyncio.run(run())
     raise SystemExit(HELD)
 

@@ -1,4 +1,4 @@
-"""Tenures on the embedded store, in virtual time."""
+"""Role leases on the embedded store, in virtual time."""
 
 import asyncio
 import contextlib
@@ -9,8 +9,8 @@ import sqlite3
 
 import pytest
 
-from hopfleet.control import embedded, tenure
-from hopfleet.control.tenure import MAX_DRIFT, TERM_S, claim, holders, wait_for_vacancy
+from hopfleet.control import embedded, role_lease
+from hopfleet.control.role_lease import MAX_DRIFT, TERM_S, claim, holders, wait_for_vacancy
 from hopfleet.core.errors import InputError
 from tests.support.network import Switch
 from tests.support.simulated_loop import simulate
@@ -100,7 +100,9 @@ async def stalled(world, is_working, host="a"):
     first = await world.hold("a")
     await asyncio.sleep(30)
     world.tasks.pop().cancel()
-    vouching = tenure.vouch(world.store("a"), ["role"], lambda it: it.payload == host, is_working)
+    vouching = role_lease.vouch(
+        world.store("a"), ["role"], lambda it: it.payload == host, is_working
+    )
     world.tasks.append(asyncio.create_task(vouching))
     return first, asyncio.create_task(world.hold("b", early=True))
 
@@ -109,13 +111,13 @@ async def stalled(world, is_working, host="a"):
 async def test_a_busy_holder_keeps_its_role_but_not_its_authority(world):
     first, rival = await stalled(world, lambda: True)
     for _ in range(3):
-        await asyncio.sleep(0.8 * tenure.VOUCHED_S)
+        await asyncio.sleep(0.8 * role_lease.VOUCHED_S)
         assert first.authority_until < now() - 10
         keeping = asyncio.create_task(first.keep())
         await asyncio.sleep(1)
         assert first.authority_until > now() and not rival.done()
         keeping.cancel()
-    await asyncio.wait_for(rival, tenure.VOUCHED_S + 2 * TERM_S)
+    await asyncio.wait_for(rival, role_lease.VOUCHED_S + 2 * TERM_S)
 
 
 @scenario
@@ -185,7 +187,7 @@ async def test_authority_counts_from_the_question_not_the_answer(world):
     before = first.authority_until
     world.switch.heal()
     await asyncio.sleep(0.1)
-    assert before < first.authority_until < cut + tenure.RENEW_S + TERM_S
+    assert before < first.authority_until < cut + role_lease.RENEW_S + TERM_S
 
 
 @scenario
@@ -233,7 +235,7 @@ async def test_a_claim_whose_answer_was_lost_still_counts(world):
 
 
 @scenario
-async def test_a_quick_restart_of_the_store_costs_no_tenure(world):
+async def test_a_quick_restart_of_the_store_costs_no_role_lease(world):
     first = await world.hold("a")
     await world.restart()
     await asyncio.sleep(0.2)
@@ -280,7 +282,7 @@ async def test_a_second_server_or_a_foreign_file_is_refused(world):
 
 
 async def storm(directory, seed, early=False):
-    """Three rivals under random faults. Return each tenure's epoch and span of authority."""
+    """Three rivals under random faults. Return each role lease's epoch and span of authority."""
     rng = random.Random(seed)
     world = World(directory, delay_s=rng.choice([0.001, 0.05]))
     spans, files = [], [b""]

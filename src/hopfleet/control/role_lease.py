@@ -13,8 +13,8 @@ A holder that is too busy to renew loses its authority on time. But whoever sees
 `vouch` for it, which only makes successors wait.
 
     vacancy = await wait_for_vacancy(store, "shard-3")
-    if tenure := await claim(store, vacancy, address):
-        await tenure.keep()  # beside the work, which reads `tenure.authority_until`
+    if role lease := await claim(store, vacancy, address):
+        await role lease.keep()  # beside the work, which reads `role_lease.authority_until`
 """
 
 import asyncio
@@ -49,12 +49,12 @@ _PREFIX = "tenure/"
 ERA_KEY = _PREFIX + "era"  # changes whenever the store may have forgotten writes
 
 
-class TenureLost(HopfleetError):
+class RoleLeaseLost(HopfleetError):
     """The role was released, or another process may hold it."""
 
 
 class Holder(msgspec.Struct, frozen=True):
-    """A role's record. It stays the same for a whole tenure; renewals change another key."""
+    """A role's record. It stays the same for a whole role lease; renewals change another key."""
 
     epoch: int
     payload: str  # the holder's own, such as its address
@@ -73,7 +73,7 @@ class Vacancy(msgspec.Struct, frozen=True):
     free_at: float  # on the event loop's clock: when earlier holders' authority is surely over
 
 
-class Tenure:
+class RoleLease:
     """A held role. Any thread may read its public attributes."""
 
     def __init__(self, store: ControlStore, vacancy: Vacancy, holder: Holder) -> None:
@@ -93,8 +93,8 @@ class Tenure:
         self._asked_at, self._gap_s = math.inf, holder.term_s / 2
 
     async def keep(self) -> None:
-        """Renew until the tenure is lost. Authority that lapsed returns if nobody took over."""
-        with suppress(TenureLost):
+        """Renew until the role lease is lost. Authority that lapsed returns if nobody took over."""
+        with suppress(RoleLeaseLost):
             while True:
                 try:
                     await self._renew()
@@ -114,7 +114,7 @@ class Tenure:
             await self._check_fence()
             if fence == self._fence and not self.lost:
                 return False
-        raise TenureLost(f"{self.role} is no longer held in epoch {self.epoch}")
+        raise RoleLeaseLost(f"{self.role} is no longer held in epoch {self.epoch}")
 
     async def release(self, live_until: float) -> None:
         """Give the role up. The successor waits until `live_until`, when the last grant ends.
@@ -208,25 +208,25 @@ async def claim(
     *,
     floor: int = 0,
     term_s: float = TERM_S,
-) -> Tenure | None:
+) -> RoleLease | None:
     """Take the role, unless it has changed since the vacancy was seen. Outlasts outages.
 
     The epoch is above `floor` too. Pass the highest that the replicas remember, and epochs
     keep rising even if the store has lost its file.
     """
     holder = Holder(max(vacancy.epoch, floor) + 1, payload, term_s, secrets.token_hex(8))
-    tenure = Tenure(store, vacancy, holder)
+    role_lease = RoleLease(store, vacancy, holder)
     while True:
         try:
             await store.swap(vacancy.seen, {holder_key(vacancy.role): msgspec.json.encode(holder)})
             # This also settles whether an earlier, unanswered try succeeded.
-            await tenure._renew()
+            await role_lease._renew()
         except Unavailable:
             await asyncio.sleep(RETRY_S)
-        except TenureLost:
+        except RoleLeaseLost:
             return None
         else:
-            return tenure
+            return role_lease
 
 
 async def vouch(

@@ -53,7 +53,8 @@ class Border:
         self.ingresses()
 
     def ingresses(self) -> dict[Interface, list[Place]]:
-        """The first router inside on each vantage's spine. The same object until they change."""
+        """The first router inside on each vantage's reference path. The same object until they
+        change."""
         tree = self._tree
         tree.refresh()
         if self._revisions != tree.revisions:
@@ -68,8 +69,10 @@ class Border:
             ahead: dict[Node, tuple[Interface | None, int]] = {}  # the ingress, and the hops to it
             for start, [(vantage, hop)] in tree.ingresses.items():
                 way, ingress, hops = [], None, 0
-                for arc in tree.spine(start.node):
-                    if arc.near in inside or arc.near in ahead:  # most spines soon join another
+                for arc in tree.reference_path(start.node):
+                    if (
+                        arc.near in inside or arc.near in ahead
+                    ):  # most reference paths soon join another
                         ingress, hops = ahead.get(arc.near) or (arc.near.interfaces[0], 0)
                         break
                     way.append(arc)
@@ -93,11 +96,11 @@ class Border:
 
 
 def _last_arcs(tree: Tree, count: int) -> Iterator[Arc]:
-    """Of each ingress's spine. Most soon join another that has that many still to go."""
+    """Of each ingress's reference path. Most soon join another that has that many still to go."""
     far_out: set[Node] = set()
     for ingress in tree.ingresses:
         way = []
-        for arc in tree.spine(ingress.node):
+        for arc in tree.reference_path(ingress.node):
             if arc.near in far_out:
                 break
             way.append(arc)
@@ -181,8 +184,9 @@ async def _enter(
 
 
 def _meets(base: Tree, tail: Tree, node: Node) -> bool:
-    """Whether the spine from `node` runs into the tail before it has passed its ingress."""
-    for arc in base.spine(node):
+    """Whether the reference path from `node` runs into the tail before it has passed its
+    ingress."""
+    for arc in base.reference_path(node):
         if arc.near in tail.next or arc.near not in base.outside:
             return arc.near in tail.next
     return False

@@ -17,7 +17,7 @@ REPEATED_ITEMS = 16
 LAG_LIMITS_MS = (250, 500, 750, 1_000, 1_500, 2_000, 5_000)  # news is counted by its age
 
 
-class Liaison:
+class KeeperClient:
     def __init__(self, prober: Dispatcher, plan: Plan, index: int) -> None:
         self.informed = False  # it has once had all the news
         self.has_heard_all = False  # every shard is done, and its news has arrived

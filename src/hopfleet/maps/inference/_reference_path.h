@@ -1,4 +1,4 @@
-/* A pair's spine: one flow's path, joined from an approach, a crossing and its trees. */
+/* A pair's reference path: one flow's path, joined from an approach, a crossing and its trees. */
 #include "_index.h"
 
 enum { END = -1, SILENT = -2, UNKNOWN = -3 };
@@ -156,7 +156,7 @@ static Id face_of(const Pair *p, Id address, Id otherwise) {
     return row == NONE ? otherwise : at(&p->ix->faces_face, row);
 }
 
-/* With stand-ins. A spine whose end is not known ends with UNKNOWN. */
+/* With stand-ins. A reference path whose end is not known ends with UNKNOWN. */
 static void walk(const Pair *p, Cells *cells) {
     follow_steps(p, cells);
     undo_shortcuts(p->ix, cells);

@@ -94,7 +94,7 @@ class _Seat:
     overdue_at: float = math.inf  # none is before this
 
 
-class Lessor:
+class LeaseIssuer:
     """Hands each leased probe out once, and ends each lease with a result or by `expire`.
 
     A result may still arrive after its lease expired, or for an earlier epoch's lease. The agent
