@@ -1,1 +1,1 @@
-"""Other tracing strategies, on emulated networks in virtual time. See journal/comparison.md."""
+"""Other tracing strategies, in virtual time. See journal/testing/comparison.md."""

@@ -3,7 +3,7 @@
     python -m bench.baselines hopfleet ark yarrp doubletree zeph --out DIR
     python -m bench.baselines ark yarrp doubletree diamond-miner --usual-rate --out DIR
     python -m bench.baselines doubletree:first_hop=6 doubletree:first_hop=10 --seeds 1 --goal 0.96
-    python -m bench.baselines.report DIR --plot journal/comparison.png
+    python -m bench.baselines.report DIR --plot journal/testing/comparison.png
 
 Options after a tool's name replace its tuned ones.
 """

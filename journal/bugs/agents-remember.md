@@ -42,7 +42,7 @@ restarted fleet for good. So the second probes too. Only a disk outside the snap
 The same two histories, with a map in place of the block, show that the next number must be the same in both. It is new in the second only if
 *every* restart skips as many numbers as could have been used, which takes a trusted clock and a least length for a round. Numbers would no
 longer run 1, 2, 3, and every restart would cost the running round. Skipping only after a restore from a backup, which can be seen,
-would still cost that round on each move of the disks. So agents [were given disks](../agents-keep-the-blocklist.md).
+would still cost that round on each move of the disks. So agents [were given disks](../fleet/agents-keep-the-blocklist.md).
 
 ## Test
 

@@ -32,4 +32,4 @@ vantages.
 ## Cost
 
 The tree with 24 vantages takes 49 s in place of 37 at 5ea5549, with [all the new
-rules](../booking-rules.md) together. Virtual time, one run each.
+rules](../budget/booking-rules.md) together. Virtual time, one run each.

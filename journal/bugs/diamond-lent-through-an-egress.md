@@ -26,7 +26,7 @@ No diamond's side is lent if it begins with one of several nodes of one identity
 
 ## Test
 
-The rule has since given way to [one test of all borrowed links](../borrowed-links.md), and its test to
+The rule has since given way to [one test of all borrowed links](../paths/borrowed-links.md), and its test to
 `tests/maps/test_branches.py::test_no_diamond_is_lent_where_the_flows_of_all_trees_keep_to_one_side`.
 
 ## Cost

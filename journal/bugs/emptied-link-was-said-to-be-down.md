@@ -34,4 +34,4 @@ Up to 12 probes before a `link_down`, four in a row. Events have one more field.
 
 ## Since then
 Those proofs hold for the emulator's routing of addresses, by their routers. Real routers route a link's subnet to its nearer end, so a probe to one of its two addresses does cross an emptied link.
-[Asking a link](../asking-links.md) has the design that uses this. The emptied link is now `link_unused` wherever addresses are routed so, and the diamond's exit is in `alternatives`.
+[Asking a link](../paths/asking-links.md) has the design that uses this. The emptied link is now `link_unused` wherever addresses are routed so, and the diamond's exit is in `alternatives`.

@@ -11,7 +11,7 @@ The end was the time so far over the square of the slowest shard's progress, a f
 Those two figures mean that the slowest shard went from about 31 to 47% in 28 minutes, a pace that ends after three and a half hours. So the estimate was wrong. Whether that round would have ended in six hours was not seen, as it was stopped.
 
 ## Fix
-An end is given only by the course of a like round, and not if the pace so far rules it out. Lateness rests on time over progress, which never exceeded the true length in the seven rounds of [the design](../expected-end.md).
+An end is given only by the course of a like round, and not if the pace so far rules it out. Lateness rests on time over progress, which never exceeded the true length in the seven rounds of [the design](../speed/expected-end.md).
 
 ## Test
 `test_no_end_is_promised_by_a_rounds_own_pace` in `tests/coordinator/test_expected_end.py`.

@@ -1,6 +1,6 @@
 # An outage far from the vantages is not waited out
 
-Later cured: see [results have a time](../results-have-a-time.md).
+Later cured: see [results have a time](../changes/results-have-a-time.md).
 
 ## Who found it
 

@@ -10,7 +10,7 @@ A router refused one site for 30 s in every 90. Three to six of 24 targets were 
 Two looks that fell into outages made an end, whatever had answered between them. The builder never looked for replies from beyond, and ignored an alarm that no repair had followed.
 
 ## Fix
-[The builder refutes ends, and the planner takes a last look](../the-last-word-on-ends.md).
+[The builder refutes ends, and the planner takes a last look](../last-hops/the-last-word-on-ends.md).
 
 ## Test
 `tests/planner/test_unstable_ends.py`, `tests/maps/test_verifier.py`.

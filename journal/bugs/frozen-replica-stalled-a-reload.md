@@ -1,6 +1,6 @@
 # A frozen replica stalled a reload
 
-**Found** by [an independent check](../independent-check.md) of the fleet under faults: 8 of 25 reloads had not answered after 25 s. A new block waited as long.
+**Found** by [an independent check](../testing/independent-check.md) of the fleet under faults: 8 of 25 reloads had not answered after 25 s. A new block waited as long.
 
 **Cause.** A reload waited 10 s for each replica's files, even with the edit in hand, and each change of leader began that again.
 

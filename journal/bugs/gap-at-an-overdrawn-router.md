@@ -10,7 +10,7 @@ A gap was published across an unlisted router of 10 replies a second.
 
 ## Cause
 
-That round was not replayed. In those that [were read earlier](../proving-links.md), the router was overdrawn for the two seconds of the proof, and never heard before that far end.
+That round was not replayed. In those that [were read earlier](../paths/proving-links.md), the router was overdrawn for the two seconds of the proof, and never heard before that far end.
 
 ## Fix
 

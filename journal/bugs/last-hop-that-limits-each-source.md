@@ -13,7 +13,7 @@ Once such a limit is learned, the block's prefixes go to the least used of up to
 That alone gained nothing. The window of traces grew by 8 for each answer, so all 200 had begun when the limit was learned, after 25 answers. It now only doubles beyond 16.
 The round of 200 prefixes then took 190 s in place of 586, and that of 400 took 280 s.
 
-Dealing out every block costs more than it gains: see [the census](../census-without-a-chain.md).
+Dealing out every block costs more than it gains: see [the census](../last-hops/census-without-a-chain.md).
 
 ## Test
 `tests/shard/test_slow_rounds.py::test_a_last_hop_that_limits_each_source_is_asked_by_many`.

@@ -14,7 +14,7 @@ Its notice was the fleet's, so it missed every slot, and each was booked again w
 
 ## Fix
 
-It gets a lead of its own, or is set aside, and `status` names it. [Late agents](../late-agents.md) has the options and figures.
+It gets a lead of its own, or is set aside, and `status` names it. [Late agents](../fleet/late-agents.md) has the options and figures.
 
 ## Test
 

@@ -26,4 +26,4 @@ error without any claim is charged as a surprise.
 ## Cost
 
 The test's network takes 113 s in place of 105 at 5ea5549, with [all the new
-rules](../booking-rules.md) together. Virtual time, one run each.
+rules](../budget/booking-rules.md) together. Virtual time, one run each.

@@ -27,4 +27,4 @@ Waves without a bound while the sum stays over 1 would prove lossy links, at min
 
 ## Since then
 Such rounds end. A proof that loses too much at both ends stops early, and its vantage does not try that pair again. The walk takes the link, which stays `unconfirmed`.
-That vantage's silences get more probes, and one that falls by loss raises no alarm. [Finite credit](../credit.md) has the figures. The links are still not proved.
+That vantage's silences get more probes, and one that falls by loss raises no alarm. [Finite credit](../changes/credit.md) has the figures. The links are still not proved.

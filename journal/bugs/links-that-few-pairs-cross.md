@@ -7,7 +7,7 @@ Known from our own rounds. Partly fixed, and still open. All figures are from si
 | 114 | 1,491 of 1,513 | 18 in the core, most of them one bundle | two vantages, toward one engineered route of 16 prefixes |
 | 502, with 1,000 prefixes | 1,022 of 1,039 | 16 inside one origin | one vantage, whose gateway is in that origin, toward 13 prefixes |
 
-A small map has so few links that one such place is over 1% of them. [Links](../links.md#small-maps) has the earlier attempts.
+A small map has so few links that one such place is over 1% of them. [Links](../paths/links.md#small-maps) has the earlier attempts.
 
 ## Causes and fixes
 

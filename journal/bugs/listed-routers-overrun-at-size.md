@@ -19,7 +19,7 @@ a second, although its probes are alike only as far as the planner can tell.
 ## Fix
 
 A narrow pool's rate grows only with the root of its results, and [the other
-rules](../booking-rules.md) apply. With 300 vantages and all 2,000 routers listed, the highest peak
+rules](../budget/booking-rules.md) apply. With 300 vantages and all 2,000 routers listed, the highest peak
 fell from 82 to 49.
 
 ## Test
@@ -29,5 +29,5 @@ which it showed.
 
 ## Cost
 
-That network takes 281 s in place of 127 at 5ea5549, with [all the new rules](../booking-rules.md)
+That network takes 281 s in place of 127 at 5ea5549, with [all the new rules](../budget/booking-rules.md)
 together. Virtual time, one run each.

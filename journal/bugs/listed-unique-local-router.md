@@ -25,4 +25,4 @@ So the calendar books them there without the planner's help.
 ## Cost
 
 The test's network takes 125 s in place of 132 at 5ea5549, with [all the new
-rules](../booking-rules.md) together. Virtual time, one run each.
+rules](../budget/booking-rules.md) together. Virtual time, one run each.

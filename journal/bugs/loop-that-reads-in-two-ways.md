@@ -51,4 +51,4 @@ expected failures any more, so their list and `--record` are gone.
 With 30% of prefixes looping, the census sent about as many probes, and took 40 to 100% longer.
 
 ## Later
-A full-size round published one such guess wrongly. Probes toward the far end of the loop's last link now settle nine in ten, and the rest are `ambiguous`: see [the last word on ends](../the-last-word-on-ends.md#loops).
+A full-size round published one such guess wrongly. Probes toward the far end of the loop's last link now settle nine in ten, and the rest are `ambiguous`: see [the last word on ends](../last-hops/the-last-word-on-ends.md#loops).

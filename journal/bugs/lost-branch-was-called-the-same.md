@@ -5,7 +5,7 @@
 
 ## Cause
 No map has all of a pair's branches. If the lost one is among those that it lacks, the pair's known ways are as they were.
-[Earlier rules](../diff-by-branches.md#a-lost-branch-that-the-old-map-never-knew) doubted either too few pairs or 14% of the unchanged ones.
+[Earlier rules](../maps/diff-by-branches.md#a-lost-branch-that-the-old-map-never-knew) doubted either too few pairs or 14% of the unchanged ones.
 
 ## Fix
 Two more kinds of pair are `unconfirmed`:

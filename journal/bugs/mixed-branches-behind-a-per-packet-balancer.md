@@ -47,7 +47,7 @@ On two draws of that network, by 10,000 pairs. No probes were added.
 | change | first draw | second draw |
 |---|--:|--:|
 | before | 95.0% | |
-| [placed silences](../placing-silences.md); steps from before a loop | 96.0 | |
+| [placed silences](../paths/placing-silences.md); steps from before a loop | 96.0 | |
 | a looping prefix lends its wavering replies; addresses that take turns are listed at any depth | 97.4 | |
 | a wavering reply past the end leaves no `unknown` tail | 98.0 | 95.4 |
 | a tail has its base's replies from nearer than any router that they share | | 96.1 |

@@ -2,7 +2,7 @@
 
 **Found** in the project's own list of known issues. Three replicas were restored on one. The other two retired only once they heard of it, and until then spent every budget a second time.
 
-**Fix.** The store lists its generation's replicas. `restore` refuses while one that the file leaves out still answers, or lacks [the operator's word](../the-operators-word.md): `--retired` after `hopfleet retire`, or `--lost`.
+**Fix.** The store lists its generation's replicas. `restore` refuses while one that the file leaves out still answers, or lacks [the operator's word](../fleet/the-operators-word.md): `--retired` after `hopfleet retire`, or `--lost`.
 A copy that is put in place by hand is refused if it leaves one out. Two more things stand behind a false word. Old replicas that restart wait for all of theirs, and an old leader is held by the first agent that has met the new fleet.
 
 **Not built.** `restore` could retire running replicas over the network. But then a drill with the fleet's credentials would end the real fleet.

@@ -15,4 +15,4 @@ The second look marked the prefix as outdated by itself, and so went round the b
 **Cost.** None in probes or time. What remains: such a prefix can still be traced three times more, each from an empty graph, which would be 42 minutes in that round.
 
 **Since then.** The bound on alarms threw true doubts away too, and is gone. Such a second look is now repeated, and raises no alarm if two routers answer.
-Repairs run side by side, and on the round's graph: see [finite credit](../credit.md). The tests are in `tests/planner/test_credit.py`, and replace the one above.
+Repairs run side by side, and on the round's graph: see [finite credit](../changes/credit.md). The tests are in `tests/planner/test_credit.py`, and replace the one above.

@@ -52,7 +52,7 @@ The test of Linux routers that allow one error a second met its harness's timeou
 at 5ea5549 to 733 to 1,026 s, mostly for the proofs' repeats.
 That cannot go back either. Its core router must give about 600 replies, and three vantages may draw 1.5 a second from it at the default share: 400 s, if they were spread evenly.
 
-The overloaded round has since become quicker, and its [limit is 600 s again](../second-reading-of-changed-tests.md).
+The overloaded round has since become quicker, and its [limit is 600 s again](../testing/second-reading-of-changed-tests.md).
 
 ## Test
 

@@ -37,4 +37,4 @@ That is the time for the first surprise to come back, and for the slots that wer
 
 ## Cost
 
-See [the rules' costs](../booking-rules.md).
+See [the rules' costs](../budget/booking-rules.md).

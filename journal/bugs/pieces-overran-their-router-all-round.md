@@ -3,7 +3,7 @@
 Unlisted hubs that ignore probes, and half-listed routers, pass for many routers. Each piece stayed within its budget, and no bucket explained its misses.
 
 ## Fix
-Pieces that miss although they were idle [share one account](../asking-less.md), if that ends the misses. `limits.parquet` keeps it for the next round.
+Pieces that miss although they were idle [share one account](../budget/asking-less.md), if that ends the misses. `limits.parquet` keeps it for the next round.
 
 | drawn hub; virtual time, one seed, 60 to 90 s of each round | drops in a first round | in a second |
 |---|---|---|

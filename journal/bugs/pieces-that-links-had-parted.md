@@ -5,7 +5,7 @@ Two finds of an independent test of pacing [had outlasted their first fix](guess
 | how it showed | cause | fix |
 |---|---|---|
 | Four routers became one: peak 137 in one warm round of two. | Pieces with equal Echoes shared only if their next routers overlapped. A warm round may show none. This was read from the code. | Only next routers that have shown, and differ, part them. |
-| A hub with 16 ways through it: peak 107. | Its links parted its family. | [Vicinities](../vicinities.md). |
+| A hub with 16 ways through it: peak 107. | Its links parted its family. | [Vicinities](../budget/vicinities.md). |
 | The same, half listed at 40 a second: peak 123, 502 drops. | Its other addresses had default budgets. If no trace met a listed one, nothing placed it. | Beside a listed router, a vicinity starts with 40% of its slots. A tight one gets Echoes unasked. |
 | A half-listed hub of 40 a second: peak 47 when first met. | New addresses got 5 a second each while their Echoes were out. | Their first three replies go slower by the tightest router heard, and share slots in its /48. |
 
@@ -19,4 +19,4 @@ A half-listed hub of 40 a second that answers from 48 egresses peaks at 45, agai
 `tests/budget/test_vicinities.py`, `tests/aliases/test_hosts.py`, `tests/budget/test_calendar.py`.
 
 ## Cost
-See [vicinities](../vicinities.md). It was measured against d0c8ec38, and not against 478ac3b1.
+See [vicinities](../budget/vicinities.md). It was measured against d0c8ec38, and not against 478ac3b1.

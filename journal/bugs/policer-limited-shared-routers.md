@@ -6,7 +6,7 @@ A gateway let 3 ICMPv6 messages a second in, and the core and other shared route
 Misses were fitted router by router. While that vantage asks one router, its policer looks just like that router's bucket.
 
 ## Fix
-The keeper logs each vantage's replies too. One that misses three times as much as others, at three routers that were idle or by one bucket, is [tested by asking less](../asking-less.md).
+The keeper logs each vantage's replies too. One that misses three times as much as others, at three routers that were idle or by one bucket, is [tested by asking less](../budget/asking-less.md).
 If that ends its misses, it stays slowed and is named, and the limits that it taught are lifted. Its pace then moves in steps, as not every probe draws a reply.
 
 ## What failed

@@ -26,5 +26,5 @@ and an Echo Request also takes the timeline for Echoes. Its errors are that rout
 
 ## Cost
 
-The test's network takes 108 s in place of 23 at 5ea5549, with [all the new rules](../booking-rules.md)
+The test's network takes 108 s in place of 23 at 5ea5549, with [all the new rules](../budget/booking-rules.md)
 together. Virtual time, one run each. Probes that expire before the router pay too.

@@ -1,7 +1,7 @@
 # A live trace's quick end was not the last hop
 
 ## Who found it
-[A comparison](../provisional-ends.md) with thorough traces.
+[A comparison](../changes/provisional-ends.md) with thorough traces.
 
 ## How it showed
 3 of 95 provisional last hops differed on `field`.

@@ -4,7 +4,7 @@
 
 **Cause.** Only a replica without a stored list was checked for a twin. The store and etcd went by the name.
 
-**Fix.** Replicas remember each other's [homes](../generations-and-homes.md). Every start is checked, and so is every rejoining of etcd. One that was only frozen or cut off stops as soon as it hears.
+**Fix.** Replicas remember each other's [homes](../fleet/generations-and-homes.md). Every start is checked, and so is every rejoining of etcd. One that was only frozen or cut off stops as soon as it hears.
 
 **Test.** `test_the_old_machine_of_a_replaced_replica_does_not_run_beside_it` in `tests/coordinator/test_roster.py`. **Cost:** one more call before etcd is rejoined.
 

@@ -2,7 +2,7 @@
 
 **Found** in the project's own list of known issues. A block held only at agents that had heard of it, and a cut was lost outright.
 
-**Cause.** [Agents](../agents-keep-the-blocklist.md) kept no budgets, and the fleet could not act on one agent's word, since that agent might have been taken over.
+**Cause.** [Agents](../fleet/agents-keep-the-blocklist.md) kept no budgets, and the fleet could not act on one agent's word, since that agent might have been taken over.
 
 **Fix.** The replicas sign both, with a key that is in no backup.
 
@@ -31,4 +31,4 @@ Waiting for every agent would let one dead machine stop the fleet.
 
 ## Later
 
-The signing and handing back are deleted. A restored fleet waits for [the operator's word](../the-operators-word.md), for revocations too. Tests: `tests/coordinator/test_holds.py`, and `test_a_block_and_a_cut_that_nobody_remembers_wait_for_the_operator`.
+The signing and handing back are deleted. A restored fleet waits for [the operator's word](../fleet/the-operators-word.md), for revocations too. Tests: `tests/coordinator/test_holds.py`, and `test_a_block_and_a_cut_that_nobody_remembers_wait_for_the_operator`.

@@ -2,7 +2,7 @@
 
 **Found** in the manual's list of limits. A reader that had seen the lost events skipped as many new ones.
 
-**Fix.** The first leader of a restored [generation](../generations-and-homes.md) moves the ids on to 100 times the Unix time. A fixed step would repeat itself when one backup is restored twice.
+**Fix.** The first leader of a restored [generation](../fleet/generations-and-homes.md) moves the ids on to 100 times the Unix time. A fixed step would repeat itself when one backup is restored twice.
 `restore` also carries over the highest map number of the data that it replaces, so that no agent is needed for it.
 On empty disks, no round starts until running agents have had 7 s to tell theirs.
 
@@ -22,4 +22,4 @@ Nor would it keep the promise, since the latest map goes back to the backup's al
 
 ## Later
 
-Rounds that begin after [the operator's word](../the-operators-word.md) are numbered by the clock, and agents no longer keep numbers. Ids also jump for copied files. Tests: `test_a_restore_uses_no_lost_id_or_number_again[wiped]`, which used to expect map 2 again, and `test_nor_after_snapshots`.
+Rounds that begin after [the operator's word](../fleet/the-operators-word.md) are numbered by the clock, and agents no longer keep numbers. Ids also jump for copied files. Tests: `test_a_restore_uses_no_lost_id_or_number_again[wiped]`, which used to expect map 2 again, and `test_nor_after_snapshots`.

@@ -3,7 +3,7 @@
 **Found** by an independent test of the fixes to the set of replicas. One backup was restored on three replicas, and later on one. The other two never retired, and took the leadership
 when it rebooted, in 6 of 6 runs. In one, the running round and its confirmed results were lost. 478ac3b1 fails there too.
 
-**Cause.** A [generation](../generations-and-homes.md) knew only the names in its backup. But any backup may be restored at any time, so generations make a tree, and two branches had no order.
+**Cause.** A [generation](../fleet/generations-and-homes.md) knew only the names in its backup. But any backup may be restored at any time, so generations make a tree, and two branches had no order.
 
 **Fix.** Each keeps the names of all its ancestors, and the time at which it was founded. Of two that share a name there, the later ends the earlier (`Descent.is_ended_by`).
 The greetings and the check of the control store's record both use that rule. A replica that is founding a generation no longer tells its new name to an older one, which could adopt it.

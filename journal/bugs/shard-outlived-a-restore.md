@@ -10,4 +10,4 @@ Refusing every record after a gap would have been simpler, but a replica that la
 `tests/store/test_restores.py` has the case.
 
 That left a writer that is frozen between reading a log and saving its own record 0, whose history then spoke of records that the backup lacks.
-Each write now names its [generation](../generations-and-homes.md), at a cost of some 30 bytes. The last test in `tests/store/test_backups.py` shows it.
+Each write now names its [generation](../fleet/generations-and-homes.md), at a cost of some 30 bytes. The last test in `tests/store/test_backups.py` shows it.

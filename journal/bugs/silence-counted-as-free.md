@@ -31,5 +31,5 @@ expected failure `test_a_tight_routers_replies_are_filtered_on_their_way_back`.
 
 ## Cost
 
-The test's network takes 89 s in place of 80 at 5ea5549, with [all the new rules](../booking-rules.md)
+The test's network takes 89 s in place of 80 at 5ea5549, with [all the new rules](../budget/booking-rules.md)
 together. Virtual time, one run each.

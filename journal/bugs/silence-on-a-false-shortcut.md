@@ -20,7 +20,7 @@ Sparing those that measured steps lead into costs 3.0, and asking for an answeri
 
 ## Test
 
-`tests/maps/test_shifted_silences.py`. [Placing silences](../placing-silences.md) has the later cure.
+`tests/maps/test_shifted_silences.py`. [Placing silences](../paths/placing-silences.md) has the later cure.
 
 ## Cost
 

@@ -24,4 +24,4 @@ With real processes, a map had 4 of 15 confirmed results before, and all of them
 
 ## Later
 
-No clean stop is believed any more, and the leader's comparison is deleted. Replicas wait for all, or for [the operator's word](../the-operators-word.md). `test_nor_is_a_snapshot_of_its_whole_disk[False]` was an expected failure, and passes.
+No clean stop is believed any more, and the leader's comparison is deleted. Replicas wait for all, or for [the operator's word](../fleet/the-operators-word.md). `test_nor_is_a_snapshot_of_its_whole_disk[False]` was an expected failure, and passes.

@@ -1,6 +1,6 @@
 # Two steps take an outage's silences on trust
 
-Later cured: see [results have a time](../results-have-a-time.md).
+Later cured: see [results have a time](../changes/results-have-a-time.md).
 
 ## Who found it
 

@@ -6,7 +6,7 @@ seed 12 of `tests/simulator/test_weather.py` until its prefix's credit was gone.
 
 ## Cause
 - A successor waited 8 s, and then sent two scouts in turn to each dark end, at 3.6 s each. It lived for 16 s. Their probes are not replayed.
-- Further flows into a loop got random numbers without being marked as `drawn`, so the [replay](../replaying-saved-results.md) served none of them.
+- Further flows into a loop got random numbers without being marked as `drawn`, so the [replay](../fleet/replaying-saved-results.md) served none of them.
 
 ## Fix
 Each vain scout is saved, and counts for a successor. Those flows are marked. A round without takeovers sends the same probes as before.

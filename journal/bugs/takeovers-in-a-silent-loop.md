@@ -1,6 +1,6 @@
 # A shard that keeps crashing never ends a loop through a silent router
 
-Later cured: see [a successor replays saved results](../replaying-saved-results.md).
+Later cured: see [a successor replays saved results](../fleet/replaying-saved-results.md).
 
 ## Who found it
 

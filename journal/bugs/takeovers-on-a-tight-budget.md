@@ -1,6 +1,6 @@
 # A shard that keeps crashing never ends a round on a tight budget
 
-Later cured: see [a successor replays saved results](../replaying-saved-results.md).
+Later cured: see [a successor replays saved results](../fleet/replaying-saved-results.md).
 
 ## Who found it
 An independent checker, a model, whose rounds at 10 and 20 replies a second stalled under random faults. A developer, a model, reproduced it in the simulator.

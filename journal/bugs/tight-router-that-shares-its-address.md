@@ -17,7 +17,7 @@ And no footprint names them, so a silence there gets no twin and shows no miss. 
 ## Fix
 
 A silence at a vantage and hop where such an address last answered is now a miss, and only the replies to vantages with misses are held against it.
-The limit is then learned, and holds for all routers with that address: see [the figures](../limits-from-drops.md).
+The limit is then learned, and holds for all routers with that address: see [the figures](../budget/limits-from-drops.md).
 
 Naming the account in a search's footprints was tried on `field`, and the router still dropped 69%.
 

@@ -33,5 +33,5 @@ In a network of over 1,000 interfaces this bounds no such hub.
 
 ## Cost
 
-The drawn hub takes 184 s in place of 159 at 5ea5549, with [all the new rules](../booking-rules.md)
+The drawn hub takes 184 s in place of 159 at 5ea5549, with [all the new rules](../budget/booking-rules.md)
 together. Virtual time, one run each.

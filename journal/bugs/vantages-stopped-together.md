@@ -34,4 +34,4 @@ filter for each vantage gives the same packets.
 
 Up to 32 short traces for each such router.
 
-Where no probe toward either end draws a reply, the target is now `ambiguous`: see [the last word on ends](../the-last-word-on-ends.md#stops).
+Where no probe toward either end draws a reply, the target is now `ambiguous`: see [the last word on ends](../last-hops/the-last-word-on-ends.md#stops).

@@ -10,7 +10,7 @@ Thirty sites each gained a second branch that one pair crosses. The warm round h
 A router whose old links were all seen again was searched only once in 8 rounds. A new branch need not move the few flows that are sent again.
 
 ## Fix
-Searches, the look for reply sources and loops' ways back no longer count the last round's. That undoes a saving of [warm rounds](../warm-rounds.md). The last map still forecasts walks, and its flows still find the old links.
+Searches, the look for reply sources and loops' ways back no longer count the last round's. That undoes a saving of [warm rounds](../changes/warm-rounds.md). The last map still forecasts walks, and its flows still find the old links.
 
 ## Test
 `test_and_so_do_new_ones_that_one_pair_each_takes` in `tests/planner/test_warm_rounds.py`.

@@ -62,7 +62,7 @@ STEPS_ASIDE = 4  # that run beside the main thread's, and may wait for the pool
 NUMBERED_AHEAD = "heads", "joins", "onward", "approaches", "crossings", "links", "identities"
 
 # Threads keep about 4 GB that they have freed. Handing it back costs 40% more CPU, so that is done
-# only from this many results on. See journal/streaming-builder.md.
+# only from this many results on. See journal/speed/streaming-builder.md.
 THRIFTY_FROM = 150_000_000
 _M_MMAP_THRESHOLD = -3  # as in malloc.h
 

@@ -1,4 +1,4 @@
-"""Each link's delay: half of what it adds to a flow's round trip. See journal/link-delays.md.
+"""Each link's delay: half of what it adds to a flow's round trip. See journal/maps/link-delays.md.
 
 The replies of its two ends may come back by different ways, which differ more the further they go.
 So the nearest vantages decide, and the spread is at least what their distance leaves open.

@@ -1,4 +1,4 @@
-"""The map's estimate of its own quality. journal/self-estimate.md has the reasons."""
+"""The map's estimate of its own quality. journal/maps/self-estimate.md has the reasons."""
 
 import math
 from concurrent.futures import Executor

@@ -1,4 +1,4 @@
-"""How many errors each router was asked for, and how many it gave. See journal/routers-loads.md.
+"""The errors that each router was asked for, and gave. See journal/budget/routers-loads.md.
 
 A silence names no router. It is charged to the one that answered a probe which had to end at the
 same place: one of the same flow and hop limit, or a refusal of that flow from nearer by.

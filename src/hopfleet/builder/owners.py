@@ -1,4 +1,4 @@
-"""Which AS operates each router. journal/router-ases.md has the reasons.
+"""Which AS operates each router. journal/maps/router-ases.md has the reasons.
 
 A routing table says whose an address is. But a link between two ASes is numbered by one of them, or
 by an exchange, so a border router often answers from its neighbour's address. Each router is given

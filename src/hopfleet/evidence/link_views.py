@@ -1,4 +1,4 @@
-"""What each vantage measured of each link's delay. See journal/link-delays.md."""
+"""What each vantage measured of each link's delay. See journal/maps/link-delays.md."""
 
 from itertools import pairwise
 

@@ -1,4 +1,4 @@
-"""The ASes that paths pass. journal/router-ases.md has the reasons."""
+"""The ASes that paths pass. journal/maps/router-ases.md has the reasons."""
 
 import numpy as np
 import pyarrow as pa

@@ -1,4 +1,4 @@
-"""What one agent's lateness costs, and what is done about it. See journal/late-agents.md."""
+"""What one agent's lateness costs, and what is done about it. See journal/fleet/late-agents.md."""
 
 import math
 

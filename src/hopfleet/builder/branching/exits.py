@@ -2,7 +2,7 @@
 
 Routers forward by destination, so flows that are on their way to one node leave another by the same
 links. A false branch that many paths would list is passed by many flows, of which none takes it.
-So the more harm it would do, the surer it is to be found. See journal/borrowed-links.md.
+So the more harm it would do, the surer it is to be found. See journal/paths/borrowed-links.md.
 """
 
 from concurrent.futures import Executor

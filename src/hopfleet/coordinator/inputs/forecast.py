@@ -12,7 +12,7 @@ from hopfleet.maps.reader import Map
 
 MAX_ROUTERS = 10
 # What a target costs in a large round. A small one spends most of its probes on the network's
-# links, which further targets share. See journal/expected-end.md.
+# links, which further targets share. See journal/speed/expected-end.md.
 PROBES_PER_TARGET = 50
 
 

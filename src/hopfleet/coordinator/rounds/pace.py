@@ -1,4 +1,4 @@
-"""How far a running round has come, and when it will end. See journal/expected-end.md."""
+"""How far a running round has come, and when it will end. See journal/speed/expected-end.md."""
 
 from collections.abc import Mapping, Sequence
 

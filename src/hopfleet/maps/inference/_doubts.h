@@ -1,4 +1,4 @@
-/* Which of a path's silent hops the round bears out. journal/silent-hops.md has the reasons. */
+/* Which of a path's silent hops the round bears out. journal/paths/silent-hops.md has the reasons. */
 #include "_layers.h"
 
 /* A path before its silences are judged. */

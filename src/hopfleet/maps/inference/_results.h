@@ -1,7 +1,7 @@
 /* What a vantage got toward a prefix, and the hops at which that places a silent router.
 
    A tree tells that such a router is on the way, but not how far away: one wrongly inferred step or
-   branch before it shifts it to a hop that answers. journal/silent-hops.md has the figures.
+   branch before it shifts it to a hop that answers. journal/paths/silent-hops.md has the figures.
 
    A *sighting* is the key of a column and an address. */
 #include "_strays.h"

@@ -1,4 +1,4 @@
-/* The arcs that a pair's flows take beside its reference path. journal/branches.md has the reasons. */
+/* The arcs that a pair's flows take beside its reference path. journal/paths/branches.md has the reasons. */
 #include "_reference_path.h"
 #include <math.h>
 

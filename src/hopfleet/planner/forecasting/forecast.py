@@ -1,6 +1,6 @@
 """Where a flow is likely to go, and which probe would say most about it for its price.
 
-The searches are in _forecast.c, since they took a third of a shard's time (journal/cpu.md).
+The searches are in _forecast.c, since they took a third of a shard's time (journal/speed/cpu.md).
 """
 
 from typing import TYPE_CHECKING, TypeAlias

@@ -1,0 +1,73 @@
+# From the last probe to the map
+
+## Problem
+
+The aim is 30 s. The first `meridian` round that [finished](../testing/separate-machines.md#meridian-with-the-calendar) took 122 s from its seal to its map, on replicas
+30 to 60 ms apart. Its batches, 88,050 with 51.4M results, were the input of what follows, as were those that it had saved by earlier times. The machines had 8 cores, and differed in speed.
+
+Synthetic findings had hidden much. The real round has 10M crossings and 13.6M onward steps, most of them saved in its last third, and the steps that handle those ran on one core.
+
+## What was changed
+
+Each figure is for that step alone, and most are from one run.
+
+| step | before | remedy | after |
+|---|--:|---|--:|
+| copying to a majority on one machine | 11 to 17 s after the build | the files that are finished first go ahead as a draft, and the map links to them | 5 to 7 s |
+| the same, with 34M results | 8 to 9 s | | 2 to 3 s |
+| a large file across sites | a round trip for each 2 MiB | six chunks under way; the receiver writes in order and refuses to leave a hole | not timed alone |
+| delivery to `--out` | 1.7 to 2.6 s | files in parallel | 0.7 to 1.2 s |
+| choosing results | 2.1 s for 10M | threads sort slices by prefix, and nothing joins whole columns | 2.0 s for 18M |
+| joining the parts' replies, judging links and joining spines, with 34M | 5.9 s | joined in threads, and addresses numbered while the parts are written | 2.7 s |
+| steps and mending | 12.2 s | `search` and `in_order` use threads on large arrays. The second figure is from another machine, and had `counted` use `in_order` too | 3.5 s |
+| spines | 6.4 s | the same | 3.6 s |
+| lending faces, on a test of 4,000 routers and 600 vantages | 4.8 s | two matrix products | 0.4 s |
+
+From the seal to a majority of three replicas on one machine, with that round's batches, alternately:
+
+| | seconds | builder's memory |
+|---|--:|--:|
+| 2d5d062 | 95, 84, 93 | 10.4 to 10.7 GB |
+| dcc9b5f, which also has more steps for branches | 73, 69, 69 | 9.4 to 9.6 GB |
+
+The draft is an ordinary bundle, so it is hashed and synced early too. No promise rests on it: the map's own digest is checked after the linking, and a draft that fails its check is ignored.
+
+## What failed
+
+| tried | result |
+|---|---|
+| reading and checking records in the decoding threads | 11.2 s in place of 5.8. Each read and CRC gives up the GIL, and the threads queued for it. Now one thread does all that is done for each batch |
+| keeping freed memory, by malloc's and mimalloc's settings | 34 to 39 s against 34 and 38. A sixth of the CPU is the kernel clearing fresh pages, so I had expected more |
+| one heap for Arrow and numpy | 70 and 73 s |
+| chunks written in any order, and a resumed transfer going back six | not kept: on a slow link it could fail before it had regained them, for good |
+| decoding while the round runs | not built: it saves at most 8 s, and holds 3 GB in a process that a failover loses |
+
+## What is left
+
+Of a build of 57 s, 26 s are decoding, sorting and writing the results, which more cores would shorten. About 25 s are on one core, in a dozen steps of 1 to 4 s.
+So 30 s is out of reach on any machine until those steps work on ranges of trees. No run on 32 cores was timed.
+
+## On one 32-core machine
+
+A round of 44M results took 58 s to build and 7.5 s more to publish, while other work had a third of the cores. Built again, it needed 133 CPU seconds, of which 22 were the main thread's:
+
+| on the main thread | seconds | remedy | after |
+|---|--:|---|--:|
+| steps | 5.4 | ranges of trees in the pool, with the same result | 0.0 |
+| in a warm round, inheriting the links taken | 4.1 | the same | 0.2 |
+| nodes | 3.0 | | |
+| the estimate | 2.6 | | |
+| in a warm round, inheriting views | 2 | | |
+
+At `medium` the builder takes 8 CPU seconds. At `meridian` 5 s pass between the fleet's start and its shards being ready, of which 3.4 load the job.
+
+## Reading that map
+
+| question | measured | aim |
+|---|--:|--:|
+| `path` from a cold process, ten times | 0.7 to 1.1 s | 1 s |
+| `crossing` of the three busiest listed routers | 10 to 11 s; the profile is flat | 5 s |
+| a path in a running process: median, 99th percentile | 5, 9 ms | |
+| the same through the API, with replicas 30 to 60 ms apart | 63, 173 ms | 20 ms |
+
+Each request reads the latest version's number from etcd, which takes a round trip to a majority. That is the price of never serving an older map.
