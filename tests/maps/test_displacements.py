@@ -8,7 +8,7 @@ from tests.support.known import known_issue
 from tests.support.maps import Sketch, path_of
 
 
-@pytest.mark.parametrize("spine", [[32, 50], [40, 51]], ids=["on its spine", "in a lent diamond"])
+@pytest.mark.parametrize("reference_path", [[32, 50], [40, 51]], ids=["on it", "in a lent diamond"])
 def test_a_tree_is_not_lent_a_link_that_came_or_went(tmp_path, reference_path):
     sketch = Sketch()
     one_router(sketch, 30, 31, 32)
