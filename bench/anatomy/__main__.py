@@ -2,6 +2,7 @@
 
     PYTHONHASHSEED=0 python -m bench.anatomy small --seed 2 --profile field --out run.json
     PYTHONHASHSEED=0 python -m bench.anatomy origin
+    PYTHONHASHSEED=0 python -m bench.anatomy hubs
     python -m bench.anatomy small --keep cold && python -m bench.anatomy small --warm cold
     python -m bench.anatomy --show run.json
 
@@ -38,6 +39,13 @@ class Case(NamedTuple):
 
 CASES = {
     "small": Case("small"),
+    # As at full size, hubs bind: many vantages and origins share few core routers.
+    "hubs": Case(
+        "medium",
+        "prefixes=3000 routers=1100 agents=80 origins=260 transits=24 tier1s=2 core_routers=8 "
+        "exchanges=2",
+        2,
+    ),
     "30k": Case("medium", "prefixes=30000 routers=2400 origins=330 transits=35 core_routers=30", 2),
     "medium": Case("medium", shards=4),
     "origin": Case("medium", "prefixes=24000 routers=2500 agents=40 origins=4 transits=20", 1, 1.0),
@@ -127,6 +135,7 @@ def main():
             "overruns": run.score.load.overruns,
             "links": round(run.score.links.recall.share, 4),
             "paths": round(run.score.paths.accuracy.share, 4),
+            "branches": round(run.score.paths.branch_recall.share, 4),
             "last_hops": round(run.score.targets.last_hops.share, 5),
             "failures": run.failures(),
             "examples": {

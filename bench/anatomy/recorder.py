@@ -39,6 +39,7 @@ STEPS = {
     "Search.run": "search",
     "Search.enter": "search",
     "check_steps": "checks",
+    "check_uplinks": "uplinks",
     "ask_for_reply_sources": "faces",
     "turn_back": "tree loops",
     "Comparison._screen": "membership",

@@ -7,6 +7,7 @@ from collections import Counter, defaultdict
 
 from bench.anatomy.recorder import BIN_S
 
+HUBS = 5  # the hottest core routers, whose mean is steadier than the hottest alone
 ASIDES = ("proofs", "outage checks", "meanings")  # which start no phase of their own
 
 
@@ -43,6 +44,8 @@ def summarise(recorder, network, job, behind):
     for (at, step), count in recorder.timeline.items():
         timeline[at][step] = count
     hottest = sorted(by_router, key=lambda router: -by_router[router].total())
+    hubs = [router for router in hottest if network.core[router]][:HUBS]
+    at_hubs = sum((by_router[router] for router in hubs), Counter())
     chain = max(filter(None, recorder.chains()), key=lambda wait: wait.ended, default=None)
     return {
         "finished": not recorder.fleet.unfinished,
@@ -54,7 +57,9 @@ def summarise(recorder, network, job, behind):
         "probes": recorder.probes,
         "errors": errors,
         "waited": recorder.queues.waited,
-        "core": next((by_router[router] for router in hottest if network.core[router]), {}),
+        "floor_s": network.floor_s / job.settings.share,
+        "core": by_router[hubs[0]] if hubs else {},
+        "hubs": {step: count / len(hubs) for step, count in at_hubs.items()},
         "last_hop": by_router[recorder.last_hop],
         "behind": behind,
         "hottest": [
@@ -68,7 +73,8 @@ def summarise(recorder, network, job, behind):
 
 def show(run):
     print(
-        f"{run['round_s']:.0f} s{'' if run['finished'] else ' so far'}, "
+        f"{run['round_s']:.0f} s{'' if run['finished'] else ' so far'} "
+        f"(floor {run['floor_s']:.0f} s at this share), "
         f"{sum(run['probes'].values())} probes, {run['prefixes']} prefixes, "
         f"hot load {sum(run['hottest'][0][2].values())}, {run['critical']['waits']} waits, "
         f"cpu {run['cpu_s']:.0f} s, {run['rss_mb']:.0f} MB",
@@ -89,9 +95,12 @@ def _most(amounts, count=4):
 
 def _show_steps(run):
     seconds = {step: sum(causes.values()) for step, causes in run["critical"]["steps"].items()}
-    columns = {name: run[name] for name in ("probes", "errors", "core", "last_hop")}
+    columns = {name: run[name] for name in ("probes", "errors", "core", "hubs", "last_hop")}
     columns["path_s"] = seconds
-    print(f"core: the hottest core router; last_hop: one with {run['behind']} of the prefixes")
+    print(
+        f"core: the hottest core router; hubs: the mean of the hottest {HUBS}; "
+        f"last_hop: one with {run['behind']} of the prefixes"
+    )
     print(f"{'step':20}", *(f"{name:>9}" for name in columns))
     for step in sorted({*run["probes"], *seconds}, key=lambda step: -run["probes"].get(step, 0)):
         print(f"{step:20}", *(f"{column.get(step, 0):9.0f}" for column in columns.values()))
