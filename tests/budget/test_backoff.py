@@ -3,14 +3,19 @@
 from collections import deque
 from random import Random
 
+import numpy as np
 import pytest
 
+from hopfleet.budget.drops import PROBE
+from hopfleet.budget.misses import Misses
+from hopfleet.budget.policers import Policers
 from hopfleet.core.findings import LimitKind as Kind
 from hopfleet.lab.emulator.buckets import DrainedTokens, Tokens
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.simulator import simulate
 from hopfleet.mapfile.limits import read_limits
-from tests.budget.test_learned_limits import ask
+from tests.budget.test_calendar import address
+from tests.budget.test_learned_limits import ask, new_counter
 from tests.budget.test_overruns import tally
 
 
@@ -101,3 +106,21 @@ def test_a_policer_at_a_vantage_is_named_and_limits_no_router(tmp_path, policers
     run = simulate(network, network.job(), tmp_path, progress=watch, progress_every_s=2)
     assert not read_limits(run.map_dir) and named == {run.job.vantages[v].name for v in policers}
     assert run.score.links.recall.share == run.score.paths.accuracy.share == 1
+
+
+@pytest.mark.parametrize("is_sure", [True, False])
+def test_only_sure_misses_slow_a_vantage(is_sure):
+    """A search for last hops often expects a reply where the path has ended."""
+    routers, heard = new_counter().calendar.routers, []
+
+    def replies_of(interface, _):
+        return np.array(heard if interface is policers.inlets[0] else [], PROBE).tobytes()
+
+    policers = Policers(routers, 8, Misses(), replies_of)
+    for step in range(100):
+        routers.now = step / 10
+        heard.append((routers.now, 0.01, 0, False))
+        for inlet in policers.inlets:
+            inlet.replies += 1
+        policers.take((address(200 + step % 8), routers.now + 0.05, 0, False, is_sure))
+    assert policers.inlets[0].router.limited == is_sure

@@ -2,7 +2,8 @@
 
 A firewall that polices incoming ICMPv6 makes every router look tight. But its vantage misses far
 more than others do, and at routers that it has not asked for a while. A `Backoff` of that vantage
-then tells a policer from plain loss.
+then tells a policer from plain loss. Only sure misses count, since the others are mostly wrong
+forecasts, and one slowed vantage holds up every tree.
 """
 
 from collections import Counter, defaultdict, deque
@@ -38,7 +39,8 @@ GROWTH = 2  # of that time after a fall, and of the misses that bring a test aft
 @dataclass
 class _Vantage:
     misses: dict[float, Address] = field(default_factory=dict)  # by slot
-    missed: float = 0  # of late, like its inlet's replies
+    sure: set[float] = field(default_factory=set)  # of those slots
+    missed: float = 0  # sure ones of late, like its inlet's replies
     unjudged: int = 0
     deaf: deque[tuple[float, float]] = field(default_factory=lambda: deque(maxlen=DEAF_SPELLS))
     since: float = -np.inf  # earlier misses have been judged
@@ -93,16 +95,19 @@ class Policers:
 
     def take(self, miss: Miss) -> bool:
         """Whether the miss may be its router's."""
-        address, at, number, *_ = miss
+        address, at, number, _, is_sure = miss
         if number >= len(self._vantages):
             return True
         vantage = self._vantages[number]
-        vantage.missed += at not in vantage.misses
-        vantage.misses[at], vantage.unjudged = address, vantage.unjudged + 1
+        vantage.misses[at] = address
+        if is_sure:
+            vantage.sure.add(at)
+            vantage.missed, vantage.unjudged = vantage.missed + 1, vantage.unjudged + 1
         if len(vantage.misses) > KEPT_MISSES:
             del vantage.misses[first := next(iter(vantage.misses))]
+            vantage.sure.discard(first)
             vantage.since = max(vantage.since, first)
-        if not vantage.test and (vantage.is_stepping or vantage.unjudged >= LOOK_MISSES):
+        if not vantage.test and vantage.unjudged >= (1 if vantage.is_stepping else LOOK_MISSES):
             vantage.unjudged = 0
             self._judge(number, vantage)
         self._unsifted[number] += 1
@@ -232,8 +237,8 @@ class Policers:
 
     def _sample(self, number: int, vantage: _Vantage, is_whole: bool = False) -> Sample:
         replies = np.frombuffer(self._log(self.inlets[number], SAMPLED_REPLIES), PROBE)
-        misses = np.zeros(len(vantage.misses), PROBE)
-        misses["at"], misses["vantage"] = [*vantage.misses], number
+        misses = np.zeros(len(vantage.sure), PROBE)
+        misses["at"], misses["vantage"] = sorted(vantage.sure), number
         since = max(-np.inf if is_whole else vantage.since, replies["at"].min(initial=np.inf))
         return Sample.of(replies[replies["at"] >= since], misses[misses["at"] > since])
 
