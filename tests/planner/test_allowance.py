@@ -2,7 +2,8 @@
 
 import pytest
 
-from hopfleet.planner.allowance import Allowance, has_room
+from hopfleet.planner.allowance import Allowance, RouterCredit
+from hopfleet.planner.model.graph import Graph
 from hopfleet.planner.paths.steps.loops import turn_back
 from hopfleet.planner.paths.steps.search import Search
 from tests.planner.test_rare_ways import draw, planted
@@ -33,7 +34,17 @@ def replies_of(prober, name):
     ("load_s", "hottest_s", "room"), [(50, 50, True), (400, 1000, True), (600, 1000, False)]
 )
 def test_a_router_has_room_until_it_nears_the_hottest(load_s, hottest_s, room):
-    assert has_room(loaded(load_s, hottest_s), ROUTER) == room
+    assert RouterCredit(loaded(load_s, hottest_s), Graph(0, ())).has_room(ROUTER) == room
+
+
+@pytest.mark.parametrize("hottest_s", [1_000, 100_000])
+@pytest.mark.parametrize(("links", "trees", "room"), [(50, 500, 0), (200, 500, 1), (50, 3, 1)])
+def test_a_hubs_credit_follows_its_links_and_not_the_hottest_router(hottest_s, links, trees, room):
+    hub = (graph := Graph(0, ())).interface(ROUTER)
+    hub.node.trees = trees
+    for n in range(links):
+        graph.link(hub, graph.interface(address(f"far{n}")), ())
+    assert RouterCredit(loaded(300, hottest_s), graph).has_room(ROUTER) == room
 
 
 def test_each_step_gets_a_share_of_what_the_hottest_gives_however_late():

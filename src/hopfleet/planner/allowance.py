@@ -10,6 +10,7 @@ from collections import Counter
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import LimitKind
+from hopfleet.planner.model.graph import Graph
 from hopfleet.planner.probing import Prober
 
 # Of the hottest router's load: from which on a router gets no optional probe, and that one step of
@@ -18,6 +19,10 @@ SHARE, STEP_SHARE = 0.5, 0.1
 # The least that those come to. A round's round trips and timeouts take longer anyway.
 LEAST_LOAD_S, LEAST_STEP_LOAD_S = 90.0, 30.0
 LEAST_SEARCH_LOAD_S = 180.0  # for steps that find links, of which a small map can spare few
+# A router that so many of a shard's classes cross serves other networks. Its credit is so many
+# seconds of replies for each of its links, however hot another router is.
+TRANSIT_TREES, LINK_S = 16, 2.0
+RECOUNT = 1.1  # the growth of its load, after which its links are counted again
 
 # For each step of a block. The second lets a small block have all its prefixes checked closely.
 PREFIX_PROBES, BLOCK_PROBES = 4, 512
@@ -33,14 +38,41 @@ PLANNED_S, PLANNED_PREFIXES = 2.0, 32
 COOL, NEARLY_HOTTEST = 0.15, 0.9
 
 
-def has_room(prober: Prober, router: Address, least_s: float = LEAST_LOAD_S) -> bool:
-    """Whether a router may be asked an optional probe. Any of its addresses names it."""
-    return prober.heat(router) <= SHARE or prober.load_s(router) <= least_s
-
-
 def can_give(prober: Prober, router: Address) -> bool:
     """Whether a router may be asked a probe that is known to put paths right."""
     return prober.heat(router) <= NEARLY_HOTTEST or prober.load_s(router) <= LEAST_LOAD_S
+
+
+class RouterCredit:
+    """What the whole fleet may draw from each router before optional steps leave it alone.
+
+    Loads come from the keeper and links from all shards, so no shard keeps an account.
+    """
+
+    def __init__(self, prober: Prober, graph: Graph) -> None:
+        self._prober, self._graph = prober, graph
+        self._credits_s: dict[Address, tuple[float, float]] = {}  # and the load until a recount
+
+    def heat(self, router: Address) -> float:
+        """`SHARE` when its credit is spent, and 1 at most. Any of its addresses names it."""
+        heat = self._prober.heat(router)
+        if not (heat and (at := self._graph.interfaces.get(router))):
+            return heat
+        load_s = self._prober.load_s(router)
+        credit_s, until_s = self._credits_s.get(at.identity, (math.inf, 0.0))
+        if load_s > until_s:
+            nodes = {each.node for each in self._graph.alike(at)}
+            credit_s = math.inf
+            if sum([node.trees for node in nodes]) > TRANSIT_TREES:
+                fars = {far for node in nodes for k in node.arcs.values() for far in k.interfaces}
+                links = len(fars) + sum([len(node.interfaces) for node in nodes])
+                credit_s = max(LINK_S * links, LEAST_LOAD_S)
+            self._credits_s[at.identity] = credit_s, RECOUNT * load_s
+        return max(heat, min(SHARE * load_s / credit_s, 1))
+
+    def has_room(self, router: Address, least_s: float = LEAST_LOAD_S) -> bool:
+        """Whether it may be asked an optional probe."""
+        return self._prober.load_s(router) <= least_s or self.heat(router) <= SHARE
 
 
 class Allowance:
@@ -49,8 +81,15 @@ class Allowance:
     `rate` is the replies a second that the fleet takes from a usual router.
     """
 
-    def __init__(self, prober: Prober, prefixes: int, rate: float = math.inf) -> None:
+    def __init__(
+        self,
+        prober: Prober,
+        prefixes: int,
+        rate: float = math.inf,
+        credit: RouterCredit | None = None,
+    ) -> None:
         self._prober, self._prefixes, self._rate = prober, prefixes, rate
+        self._credit = credit or RouterCredit(prober, Graph(0, ()))
         self._sent: Counter[str] = Counter()
         self._drawn: Counter[tuple[str, Address]] = Counter()
         probes = (BLOCK_PROBES + PREFIX_PROBES * prefixes) * min(rate / USUAL_RATE, 1) ** 2
@@ -65,7 +104,7 @@ class Allowance:
         # A test has one vantage, so it would queue where required probes can be dealt out.
         if prober.learned_rate(router, LimitKind.SOURCE) and prober.load_s(router) > LEAST_LOAD_S:
             return False
-        if not (has_room(prober, router) or (is_last_hop and drawn < self._prefixes)):
+        if not (self._credit.has_room(router) or (is_last_hop and drawn < self._prefixes)):
             return False
         hottest_s = prober.load_s(router) / heat if (heat := prober.heat(router)) else 0.0
         rate = min(prober.learned_rate(router) or math.inf, self._rate)
@@ -73,7 +112,7 @@ class Allowance:
 
     def replies_each(self, router: Address) -> float:
         """What a step may plan to draw from a router, for each prefix."""
-        if self._prober.heat(router) > COOL and self._prober.load_s(router) > LEAST_LOAD_S:
+        if self._credit.heat(router) > COOL and self._prober.load_s(router) > LEAST_LOAD_S:
             return 0.0
         rate = min(self._prober.learned_rate(router) or math.inf, self._rate, USUAL_RATE)
         return rate * max(PLANNED_S / self._prefixes, 1 / PLANNED_PREFIXES / USUAL_RATE)
@@ -86,7 +125,7 @@ class Allowance:
         """Whether a step has so many probes left, and these routers room. They count as sent."""
         if self._sent[step] + probes > self.probes:
             return False
-        if not all(has_room(self._prober, router) for router in routers):
+        if not all(map(self._credit.has_room, routers)):
             return False
         self._sent[step] += probes
         return True

@@ -14,7 +14,6 @@ from hopfleet.core.findings import Ending, Purpose
 from hopfleet.evidence import ends, rules
 from hopfleet.evidence.ends import End
 from hopfleet.planner import constants
-from hopfleet.planner.allowance import has_room
 from hopfleet.planner.model.graph import key_of
 from hopfleet.planner.model.tree import Tree
 from hopfleet.planner.paths.tracing.proving import router_of
@@ -48,7 +47,7 @@ class _Look:
         for tries in range(constants.AIMED_TRIES):
             flow = self._draw(vantage, prefix)
             is_own = flow.target == tracer.flows.address(prefix)
-            if is_own or not (last_hop and has_room(tracer.prober, last_hop)):
+            if is_own or not (last_hop and tracer.credit.has_room(last_hop)):
                 return
             with suppress(Unsent):
                 if await self._meets_router(flow, hop + 1, last_hop, tree):

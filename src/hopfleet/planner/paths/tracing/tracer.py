@@ -13,7 +13,7 @@ from hopfleet.core.job import Job
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Future, Group, Task
 from hopfleet.planner import constants
-from hopfleet.planner.allowance import LEAST_SEARCH_LOAD_S, USUAL_RATE, Allowance, has_room
+from hopfleet.planner.allowance import LEAST_SEARCH_LOAD_S, USUAL_RATE, Allowance, RouterCredit
 from hopfleet.planner.forecasting.forecast import Forecast
 from hopfleet.planner.forecasting.stretches import Stretches
 from hopfleet.planner.last_hops.vantages import Vantages
@@ -53,6 +53,7 @@ class Tracer:
         self.flows = Flows(job, random)
         self.vantages = Vantages(prober, len(job.vantages), random)
         self.graph = Graph(len(job.vantages), job.inventory)
+        self.credit = RouterCredit(prober, self.graph)
         self.proving = Proving(prober, job.inventory)
         self.pairings = Group(prober.tasks)  # proofs and samples that no walk waits for
         self.recurring = Recurring(prober, self.proving, self.pairings)
@@ -176,7 +177,7 @@ class Tracer:
 
     def price(self, node: Node) -> float:
         if node.interfaces:
-            heat = self.prober.heat(address := node.interfaces[0].address)
+            heat = self.credit.heat(address := node.interfaces[0].address)
             node.price = 1 + constants.HEAT_PRICE * heat * heat
             # A small round has a hottest router too, which holds it up only on a tight budget.
             if self._rate >= USUAL_RATE:
@@ -188,15 +189,17 @@ class Tracer:
 
     def is_hot(self, at: Interface) -> bool:
         """Whether further checks at this router would hold the round up by much."""
-        return not has_room(self.prober, at.address)
+        return not self.credit.has_room(at.address)
 
     def may_search(self, router: Address) -> bool:
         """Whether optional flows that look for links may draw its replies."""
-        return has_room(self.prober, router, LEAST_SEARCH_LOAD_S)
+        return self.credit.has_room(router, LEAST_SEARCH_LOAD_S)
 
     def allowance(self, destination: Destination) -> Allowance:
         if destination.allowance is None:
-            destination.allowance = Allowance(self.prober, destination.prefixes, self._rate)
+            destination.allowance = Allowance(
+                self.prober, destination.prefixes, self._rate, self.credit
+            )
         return destination.allowance
 
     def allows(self, tree: Tree, step: str, at: Interface) -> bool:
