@@ -11,6 +11,7 @@ import math
 from bisect import insort
 from collections import deque
 from collections.abc import Collection
+from heapq import heappop, heappush
 from itertools import islice
 from typing import TypeAlias
 
@@ -29,7 +30,9 @@ from hopfleet.planner.probing import Flow
 DISCOVERY_S = 3.0  # RFC 4861
 # Of the burst: at first, and once a bunch has been seen.
 FIRST_PART, HELD_PART = 0.3, 0.2
-LOOK_S = 0.09  # between two looks for places that silences have left
+# Between two looks at a full lane, unless a reply makes room. Live traces' places hang on more.
+LOOK_S, LIVE_LOOK_S = 2.0, 0.09
+SWEPT_PER_S = 500  # lanes
 DARK_VANTAGES = 9  # whose silences speak for all, since the last hop may filter a few
 DARK_S = 5.0  # for which a silence counts
 
@@ -54,12 +57,14 @@ class Discovery:
         self._waiting: dict[Address, deque[Request]] = {}
         self._freed: dict[Address, None] = {}  # where any that waits may no longer have to
         self._answered: dict[Address, None] = {}  # where the first may not
+        self._looks: list[tuple[float, Address]] = []
+        self._look_at: dict[Address, float] = {}  # the next, of each lane with a queue
         self.scouts: list[Flow] = []  # for the dispatcher to send all the way
         # By live traces' target: until when its scout is out, and until when its return counts.
         self._scouting: dict[Address, float] = {}
         self._scouted: dict[Address, float] = {}
         self._unheard: dict[Address, set[int]] = {}  # vantages whose scouts met only silence
-        self._now = self._looked_at = self._swept_at = 0.0
+        self._now = self._swept_at = self._pruned_at = 0.0
 
     def holds(self, request: Request) -> bool:
         """Whether the probe must wait. If so, a later `tick` returns it."""
@@ -78,6 +83,8 @@ class Discovery:
                 waiting.append(request)
             self._furthest.setdefault(toward(flow), {})
             self._scout(request, sent)
+            if lane not in self._look_at:
+                self._plan_look(request, sent)
         else:
             sent.append(request)
         return is_full
@@ -87,6 +94,8 @@ class Discovery:
         if request in (sent := self._sent.get(lane := getattr(request, "lane", b""), [])):
             sent.remove(request)
             self._answered[lane] = None
+            if not sent:
+                del self._sent[lane]
 
     def answer(self, request: Request) -> Result | None:
         """For one that `tick` has returned. The census asks many hops at once, and all that is left
@@ -114,8 +123,10 @@ class Discovery:
         self._now = now
         again = [each for address in self._freed for each in self._waiting.pop(address, ())]
         self._freed, released = {}, [each for each in again if not self.holds(each)]
-        if now >= self._looked_at + LOOK_S:
-            self._looked_at, self._answered = now, dict.fromkeys(self._waiting)
+        while self._looks and self._looks[0][0] <= now:
+            if self._look_at.get(address := heappop(self._looks)[1], math.inf) <= now:
+                del self._look_at[address]
+                self._answered[address] = None
         due, self._answered = [a for a in self._answered if a in self._waiting], {}
         for address in due:
             waiting, sent = self._waiting[address], self._held_at(address)
@@ -125,6 +136,7 @@ class Discovery:
                     sent.append(released[-1])
             if waiting:
                 self._scout(waiting[0], sent)
+                self._plan_look(waiting[0], sent)
             else:
                 del self._waiting[address]
         if now > self._swept_at + LATE_S:
@@ -165,10 +177,21 @@ class Discovery:
             last = self._responder_estimate.last_before(flow, hop)
             for key, hops in filter(None, [(_key(flow), hop), last]):
                 furthest[key] = max(furthest.get(key, 0), hops)
+            self._answered[flow.target] = None
 
     def take_wavering(self, flow: Flow) -> None:
         """Two routers have answered one of its hops."""
         self._uneven.add(self._way(flow))
+
+    def _plan_look(self, first: Request, sent: list[Request]) -> None:
+        """For when a silence would leave its place. Thousands of lanes wait, each for seconds."""
+        now, lane = self._now, first.lane
+        ends = [each.slot + LATE_S for each in sent if hasattr(each, "slot")]
+        wait_s = LIVE_LOOK_S if first.flow.prefix == NO_PREFIX else LOOK_S
+        at = min([now + wait_s, *(end if end > now else now + LIVE_LOOK_S for end in ends)])
+        if at < self._look_at.get(lane, math.inf):
+            self._look_at[lane] = at
+            heappush(self._looks, (at, lane))
 
     def _lane(self, request: Request) -> bytes:
         """Names the probes that one router may hold together. A live trace goes hop by hop, so its
@@ -212,12 +235,15 @@ class Discovery:
 
     def _sweep(self) -> None:
         self._swept_at = self._now
-        self._sent = {a: sent for a in self._sent if (sent := self._held_at(a))}
         self._dark = {stretch: at for stretch, at in self._dark.items() if at > self._now}
         self._unanswered = {a: self._unanswered[a] for a, _ in self._dark if a in self._unanswered}
         self._scouted = {a: at for a, at in self._scouted.items() if at > self._now}
         self._scouting = {a: at for a, at in self._scouting.items() if at + 2 * DARK_S > self._now}
         self._unheard = {a: self._unheard[a] for a in self._scouting if a in self._unheard}
+        if (self._now - self._pruned_at) * SWEPT_PER_S < len(self._sent):
+            return
+        self._pruned_at = self._now
+        self._sent = {a: sent for a in self._sent if (sent := self._held_at(a))}
         busy = {toward(each.flow) for sent in self._sent.values() for each in sent}
         self._furthest = {prefix: self._furthest[prefix] for prefix in busy & self._furthest.keys()}
 

@@ -34,9 +34,10 @@ ANSWER = np.dtype(
 )
 _CENSUS = pa.array(["census", "check", "twin"])  # steps that add nothing to a written tree
 _PAIR = np.dtype([("prefix", "u4"), ("vantage", "u2")])
-_NO_ROWS = np.zeros(0, ANSWER)
+_NO_ROWS, _BYTES = np.zeros(0, ANSWER), np.dtype(f"V{ANSWER.itemsize}")
 
 QUIET_S = 3.0  # without an answer, after which a tree's last flows have ended
+SMALL_PART = 10_000  # loose rows
 
 
 class Gains(NamedTuple):
@@ -91,11 +92,10 @@ class Answers:
 
     def file(self, is_done: Array, now: float) -> Gains:
         """Add those toward written trees to them. A prefix that `is_done` will lead no other."""
-        loose = np.concatenate(self._loose)
-        leads, has_ended = self._ledger.is_written[loose["prefix"]], is_done[loose["prefix"]]
-        self._loose, members = [loose[~leads & ~has_ended]], loose[~leads & has_ended]
-        self._pairs.append(loose[leads | has_ended][["prefix", "vantage"]].astype(_PAIR))
-        gains = {}
+        loose = self._take_loose(self._ledger.is_written | is_done)
+        leads = self._ledger.is_written[loose["prefix"]]
+        members, gains, has_more = loose[~leads], {}, False
+        self._pairs.append(loose[["prefix", "vantage"]].astype(_PAIR))
         for tree, rows in _grouped(loose[leads], loose["prefix"][leads]).items():
             known = self.of(tree)
             # A repeat adds nothing, and must not make a finished tree seem to span a later change.
@@ -103,12 +103,26 @@ class Answers:
             gained = rows[~rows["is_of_end"]]
             if gained["time"].max(initial=0) > now - QUIET_S:
                 self._loose.append(rows)
+                has_more = True
                 continue
-            self.trees[tree] = _in_time(np.append(known, rows))
+            self.trees[tree] = _in_time(_joined([known, rows]))
             if len(gained):
                 gains[tree] = gained
         by_class = _grouped(members, self._ledger.classes(members["prefix"]))
-        return Gains(gains, by_class, len(self._loose) > 1)
+        return Gains(gains, by_class, has_more)
+
+    def _take_loose(self, is_due: Array) -> Array:
+        """Millions may stay, so those are copied only as bytes, and only beside some that go."""
+        parts, self._loose, taken = self._loose, [], [_NO_ROWS]
+        for rows in parts:
+            if (goes := is_due.take(rows["prefix"])).any():
+                taken.append(rows.compress(goes))
+                rows = rows.compress(~goes)
+            if self._loose and len(self._loose[-1]) + len(rows) < SMALL_PART:
+                self._loose[-1] = _joined([self._loose[-1], rows])
+            else:
+                self._loose.append(rows)
+        return _joined(taken)
 
     def of(self, tree: int) -> Array:
         return self.trees.get(tree, _NO_ROWS)
@@ -142,7 +156,13 @@ class Answers:
 def _grouped(rows: Array, keys: Array) -> dict[int, Array]:
     order = keys.argsort(kind="stable")
     starts = run_starts(keys[order])
-    return dict(zip(keys[order[starts]].tolist(), np.split(rows[order], starts)[1:], strict=True))
+    return dict(zip(keys[order[starts]].tolist(), np.split(rows.take(order), starts)[1:], strict=True))
+
+
+def _joined(parts: list[Array]) -> Array:
+    """numpy would copy records field by field."""
+    joined: Array = np.concatenate([rows.view(_BYTES) for rows in parts]).view(ANSWER)
+    return joined
 
 
 def _places(rows: Array) -> Array:
@@ -150,5 +170,5 @@ def _places(rows: Array) -> Array:
 
 
 def _in_time(rows: Array) -> Array:
-    ordered: Array = rows[rows["time"].argsort(kind="stable")]
+    ordered: Array = rows.take(rows["time"].argsort(kind="stable"))
     return ordered
