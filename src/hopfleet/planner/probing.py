@@ -1,7 +1,7 @@
 """The seam between the planner and its shard: flows, footprints, and what each side offers."""
 
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from random import Random
 from typing import Any, NamedTuple, Protocol, TypeAlias
 
@@ -41,11 +41,12 @@ class Flow:
     @property
     def key(self) -> int:
         """Its name among a pair's flows: the last 16 bits of its target, and its number."""
-        return int.from_bytes(self.target[14:]) << 16 | self.number
+        return self.target[14] << 24 | self.target[15] << 16 | self.number
 
     def again(self) -> "Flow":
         """The same flow, without its results."""
-        return replace(self, results={})
+        fields = self.vantage, self.method, self.target, self.number, self.prefix, self.purpose
+        return Flow(*fields, self.rank, {}, self.drawn, self.recalled)
 
 
 class AddressIds:

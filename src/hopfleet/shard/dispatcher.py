@@ -33,6 +33,7 @@ from hopfleet.shard.lease_issuer import LeaseIssuer
 from hopfleet.shard.replay import Replay
 from hopfleet.shard.reply_classifier import ReplyClassifier
 
+_UNREACHABLE = Outcome.UNREACHABLE  # an enum is slow to ask
 _NO_HOP = {  # and their counters
     Outcome.LATE: "late_errors",
     Outcome.COPY: "copied_errors",
@@ -187,14 +188,15 @@ class Dispatcher:
             return
         wait_s, is_halted = self.gauges.wait_s, self.booker.is_halted
         lagging = self.gauges.waits.lagging
+        latest, may_hold = authority_until - LATEST_SEND_S, self._copies.has_suspects
         for claim, slot in booked:
             request = self._claimed.pop(claim)
             flow, request.slot = request.flow, slot
             is_stale = is_halted or self._responder_estimate.is_belied(request)
-            if is_stale or slot > authority_until - LATEST_SEND_S or self._is_barred(flow):
+            if is_stale or slot > latest or self._is_barred(flow):
                 self._unclaimed.append(request)
                 continue
-            if self._is_too_deep(request):
+            if may_hold and self._is_too_deep(request):
                 continue
             if late_s := self.lateness.wait_s(request):
                 request.wait_s = max(request.wait_s, late_s)
@@ -215,14 +217,14 @@ class Dispatcher:
             self.lease_issuer.lease(flow.vantage, probe)
 
     def deliver(self, vantage: int, results: Iterable[Result]) -> None:
-        hops = self._notebook.hops
+        hops, has_places = self._notebook.hops, bool(self._places)
         for result in results:
             if result.outcome in _NO_HOP:
                 self._take_failure(vantage, result)
                 continue
             self.sent += 1
             request = self._leased.pop(result.id, None)
-            if result.outcome is Outcome.UNREACHABLE:
+            if result.outcome is _UNREACHABLE:
                 self.lateness.take(result, request.flow if request else None)
             if request and self._flukes.doubts(request, result, self.now):
                 self._witness.take_fluke(request, result)
@@ -231,7 +233,7 @@ class Dispatcher:
             elif request:
                 flow, request.streams = request.flow, ()  # the witness keeps silent ones for long
                 self._witness.take(request, result, self.now)
-                if self._places:
+                if has_places:
                     self._places.take(flow, result)
                 self._take(request, result)
                 if flow.purpose is not None:
@@ -242,7 +244,7 @@ class Dispatcher:
                 hops.add(vantage, NO_PREFIX, Purpose.MAP, result)
 
     def _take(self, request: Request, result: Result) -> None:
-        if self._reply_classifier.is_in_doubt(request.flow, result):
+        if result.responder and self._reply_classifier.is_in_doubt(request.flow, result):
             self.tasks.spawn(self._hand_over_later(request, result))
         else:
             self._hand_over(request, result)
@@ -286,6 +288,7 @@ class Dispatcher:
 
     def _claims(self, now: float) -> list[Claim]:
         lease_issuer, delay_s, places = self.lease_issuer, self.gauges.delay_s, self._places or None
+        may_hold = self._copies.has_suspects
         claims: list[Claim] = []
         while self._unclaimed and len(claims) < MOST_CLAIMS:
             request = self._unclaimed.popleft()
@@ -296,7 +299,7 @@ class Dispatcher:
             elif lease_issuer.is_alive(vantage):
                 if places and places.holds(request):
                     continue
-                if self._is_too_deep(request) or self._discovery.holds(request):
+                if (may_hold and self._is_too_deep(request)) or self._discovery.holds(request):
                     continue
                 request.claim = claim = next(self._order)
                 self._claimed[claim] = request

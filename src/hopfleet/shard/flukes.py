@@ -26,6 +26,8 @@ BELIEVED_S = 60.0  # for one vantage and origin, whose route may come back
 IN_A_ROW = 8  # refusals that make a fitful router's stand; at 25%, one fluke in 16,000 does
 NAMED_FROM = 5  # seconds with a fluke. The end of an outage makes one or two
 
+_UNREACHABLE = Outcome.UNREACHABLE  # an enum is slow to ask
+
 
 @dataclass(slots=True)
 class _Refuser:
@@ -66,7 +68,7 @@ class Flukes:
             count = 0
         if self._stopped and (stop := self._stopped.get(_flow(request))):
             self._take_after(request, stop, result)
-        if result.outcome is not Outcome.UNREACHABLE or not self._is_suspect(request, result):
+        if result.outcome is not _UNREACHABLE or not self._is_suspect(request, result):
             return False
         refuser, is_live = self._refusers[_said(result)], request.flags & LIVE
         if (refuser.flaps and is_live) or self._believes(refuser, request, count, now):

@@ -54,11 +54,8 @@ class Lateness:
     def wait_s(self, request: Request) -> float:
         """What its refusal may take, or 0. Unless it asks to wait for one, both its prefix and its
         way must be known for that, or every silent router would cost as long."""
-        flow, responder_estimate, is_patient = (
-            request.flow,
-            self._responder_estimate,
-            request.wait_s >= DISCOVERY_S,
-        )
+        flow, responder_estimate = request.flow, self._responder_estimate
+        is_patient = request.wait_s >= DISCOVERY_S
         wait_s = self._prefixes.get(flow.target[:_STEADY_BYTES], 0.0)
         if not (wait_s or is_patient) or expired_from(flow, request.hop_limit):
             return 0.0

@@ -46,7 +46,7 @@ REST_AFTER_S, WAKING_S = 10.0, 1.0
 LEAD_MARGIN_S = 0.005
 DELAY_QUANTILE = 0.9
 RATE_MEMORY_S = 1.0
-REVIEW_S = 0.2
+REVIEW_S, REVIEWED_PER_S = 0.2, 1_000  # between looks at all seats, and the most seats a second
 SAVE_LIMITS_MS = (300, 500, 1_000, 2_000, 5_000)  # results are counted by how long saving took
 STALL_S = 0.5  # a longer gap between ticks was the shard's own pause
 MAX_SESSIONS = 4  # kept for each vantage, so that a straggling Ask is still recognised
@@ -111,6 +111,7 @@ class LeaseIssuer:
         self._shards = job.settings.shards
         self.beat_s = min(max(len(job.vantages) / SHARD_BEATS_PER_S, MIN_BEAT_S), MAX_BEAT_S)
         self._waking_beat_s = self.beat_s
+        self._review_s = min(max(len(job.vantages) / REVIEWED_PER_S, REVIEW_S), MAX_BEAT_S / 3)
         self._resting_beat_s = self._shards * len(job.vantages) / SHARD_BEATS_PER_S
         self._needed_at, self.awake_at = now, -math.inf
         self._hold_s = self._report_s = self._relief_s = self._leases_per_s = 0.0
@@ -246,12 +247,12 @@ class LeaseIssuer:
         fresh = ask.results[session.received - ask.first :] if ask.first <= session.received else []
         if fresh:
             session.received += len(fresh)
-            if not all(result.live for result in fresh):
-                session.owed = session.received
             self._uncut.add(session)
             if now < self._uncut_since:
                 self._uncut_since = now
             for result in fresh:
+                if not result.live:
+                    session.owed = session.received
                 if seat.open.pop(result.id, None) is None:
                     pass
                 elif result.outcome is _NOT_SENT:
@@ -273,10 +274,14 @@ class LeaseIssuer:
         if now - self._ticked_at > STALL_S:
             self._note_stall(now)
         self._ticked_at = now
-        if now >= self._reviewed_at + REVIEW_S * self.beat_s / self._waking_beat_s:
+        if now >= self._reviewed_at + self._review_gap_s:
             self._review(now)
         expired, self._expired = self._expired, []
         return expired
+
+    @property
+    def _review_gap_s(self) -> float:
+        return REVIEW_S * self.beat_s / self._waking_beat_s if self.rests else self._review_s
 
     def note_pace(self, seconds: float, is_behind: bool) -> None:
         """A shard that is behind loses nothing by later results, and needs the CPU that messages
@@ -439,9 +444,11 @@ class LeaseIssuer:
     def _keep_in_touch(self, living: list[_Seat], now: float) -> None:
         """Word of saved results rides on other Grants, until there are none to come."""
         idle = not any(seat.open for seat in living)
+        # However rare reviews are, no beat is later than by REVIEW_S.
+        early_s = 0.0 if self.rests else self._review_s - REVIEW_S
         for seat in living:
             owed = idle and seat.session and seat.session.has_receipts
-            if owed or now >= seat.sent_at + self.beat_s:
+            if owed or now + early_s >= seat.sent_at + self.beat_s:
                 self._due.setdefault(seat, 0.0 if owed else BEAT_SPARE * self._waking_beat_s)
 
 

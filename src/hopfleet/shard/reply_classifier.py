@@ -24,6 +24,7 @@ from hopfleet.planner.probing import Flow, Footprint, Prober
 
 BRANCH_TRIES = 8
 
+_UNREACHABLE = Outcome.UNREACHABLE  # an enum is slow to ask
 _Test: TypeAlias = Callable[[Flow, Result], Work[bool]]
 
 
@@ -34,7 +35,7 @@ class ReplyClassifier:
         self._own: set[Flow] = set()
 
     def is_in_doubt(self, flow: Flow, reply: Result) -> bool:
-        if reply.outcome is Outcome.UNREACHABLE:
+        if reply.outcome is _UNREACHABLE:
             is_odd = 0 < reply.quoted_hop_limit <= reply.hop_limit and not is_from_host(reply)
         else:
             is_odd = reply.responder == reply.target and reply.outcome is Outcome.TIME_EXCEEDED

@@ -51,10 +51,15 @@ class Copies:
             hop = copy.hop_limit if copy.code == 1 else 1
             self._suspect[prefix] = min(hop, self._suspect.get(prefix, hop))
 
+    @property
+    def has_suspects(self) -> bool:
+        """Or it `holds` nothing."""
+        return bool(self._suspect)
+
     def holds(self, request: Request) -> bool:
         """Whether the probe might go deep into such a loop. If so, it is seen to from here."""
         flow, prefix = request.flow, request.flow.target[:FIXED_BYTES]
-        if not self._suspect or flow in self._own or prefix in self._harmless:
+        if flow in self._own or prefix in self._harmless:
             return False
         if request.step == "meaning":  # a climb may be waiting for it
             return False

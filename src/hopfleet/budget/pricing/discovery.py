@@ -17,7 +17,7 @@ from typing import TypeAlias
 
 from msgspec import structs
 
-from hopfleet.budget.pricing.requests import Request, expired_from, toward
+from hopfleet.budget.pricing.requests import Request, expired_from, named_chance, toward
 from hopfleet.budget.pricing.responder_estimate import SURE, ResponderEstimate
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import ALIAS, LATE_S
@@ -91,7 +91,7 @@ class Discovery:
 
     def release(self, request: Request) -> None:
         """It has been answered, or will not be sent."""
-        if request in (sent := self._sent.get(lane := getattr(request, "lane", b""), [])):
+        if (sent := self._sent.get(lane := getattr(request, "lane", b""))) and request in sent:
             sent.remove(request)
             self._answered[lane] = None
             if not sent:
@@ -250,8 +250,8 @@ class Discovery:
     def _most_beside(self, request: Request) -> float:
         flow, is_dear = request.flow, self._responder_estimate.dear_refuser(request)
         is_open = not (is_dear or toward(flow) in self._needed)
-        named = sum([chance for a, chance in request.footprint if a and a != flow.target])
-        is_sure = is_open and named >= SURE and not _has_fallen_silent(flow)
+        is_sure = is_open and named_chance(request.footprint, flow.target) >= SURE
+        is_sure = is_sure and not (flow.results and _has_fallen_silent(flow))
         if request.flags & ALIAS or (is_sure and not self._may_stray(flow)):
             return math.inf
         last = self._last_before(request)
@@ -260,7 +260,9 @@ class Discovery:
         return 1 if is_dear else self._most(flow, last and last[0])
 
     def _is_dark(self, flow: Flow, last: _Last) -> bool:
-        if not _speak_for(self._unanswered.get(flow.target, ()), flow):
+        if flow.target not in self._unanswered:
+            return False
+        if not _speak_for(self._unanswered[flow.target], flow):
             return False
         return self._dark.get(_stretch(flow, last), 0.0) > self._now
 
@@ -299,7 +301,8 @@ class Discovery:
         flow, hop = request.flow, request.hop_limit
         if self._may_stray(flow):
             return False
-        furthest = self._furthest.get(toward(flow), {})
+        if not (furthest := self._furthest.get(toward(flow))):
+            return expired_from(flow, hop)
         is_passed = bool(last and last[1] == 1 and last[0] in furthest)
         return is_passed or hop <= furthest.get(_key(flow), 0) or expired_from(flow, hop)
 

@@ -83,6 +83,8 @@ class Gauges:
 
     def learned_rate(self, address: Address, kind: int | None = None) -> float | None:
         """Or the one that is listed for each source, around which planners spread probes alike."""
+        if not (self._learned or self._for_each):
+            return None
         rates = self._learned.get(identity := self.identities.get(address, address))
         if listed := self._for_each.get(identity):
             rates = listed | (rates or {})
@@ -110,7 +112,7 @@ class Gauges:
             flow.results
             and (last := next(reversed(flow.results.values()))).outcome is _TIME_EXCEEDED
         ):
-            return min(last.rtt_ms / 2000, LONGEST_DELAY_S)
+            return delay_s if (delay_s := last.rtt_ms / 2000) < LONGEST_DELAY_S else LONGEST_DELAY_S
         return delays.get(hop_limit, LONGEST_DELAY_S / 3)
 
     def deaf(self, now: float) -> list[int]:
@@ -133,7 +135,8 @@ class Gauges:
             return
         self.count(router, vantage)
         if result.outcome is _TIME_EXCEEDED:
-            self._nearest[vantage] = min(hop, nearest or hop)
+            if not nearest or hop < nearest:
+                self._nearest[vantage] = hop
             self.waits.take(vantage, router, rtt_s := result.rtt_ms / 1000)
             delay_s = rtt_s / 2 if rtt_s < 2 * LONGEST_DELAY_S else LONGEST_DELAY_S
             delays, identity = self._delays[vantage], self.identities.get(router, router)

@@ -7,6 +7,7 @@ from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Future
 from hopfleet.planner.probing import Flow
 
+_TIME_EXCEEDED = Outcome.TIME_EXCEEDED  # an enum is slow to ask
 _ERRORS = frozenset(
     {Outcome.TIME_EXCEEDED, Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG, Outcome.LATE, Outcome.COPY}
 )
@@ -53,7 +54,19 @@ def toward(flow: Flow) -> int:
 def expired_from(flow: Flow, hop: int) -> bool:
     """Whether it has drawn a Time Exceeded at that hop or a later one."""
     results = flow.results
-    return Outcome.TIME_EXCEEDED in [results[at].outcome for at in results if at >= hop]
+    for at in results:  # noqa: SIM110, as a generator takes three times as long
+        if at >= hop and results[at].outcome is _TIME_EXCEEDED:
+            return True
+    return False
+
+
+def named_chance(footprint: Chances, but: Address | None = None) -> float:
+    """That any router which it names answers."""
+    named = 0.0
+    for address, chance in footprint:
+        if address and address != but:
+            named += chance
+    return named
 
 
 def is_late_refusal(late: Result) -> bool:
@@ -68,4 +81,4 @@ def spender(result: Result, is_to_router: bool) -> Address | None:
         return None
     if result.responder != result.target or is_to_router:
         return result.responder
-    return NAMELESS if result.outcome is Outcome.TIME_EXCEEDED else None
+    return NAMELESS if result.outcome is _TIME_EXCEEDED else None

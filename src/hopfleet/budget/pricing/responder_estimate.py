@@ -10,7 +10,7 @@ import numpy as np
 
 from hopfleet.budget.pricing.gauges import NEAR_HOPS, Gauges
 from hopfleet.budget.pricing.last_hops import TightLastHops
-from hopfleet.budget.pricing.requests import Request, expired_from, spender, toward
+from hopfleet.budget.pricing.requests import Request, expired_from, named_chance, spender, toward
 from hopfleet.budget.pricing.tight_ways import TightWays
 from hopfleet.core.addresses import Address
 from hopfleet.core.arrays import Array
@@ -92,7 +92,9 @@ class ResponderEstimate:
         if previous and self._tight_ways.routers and len(job.targets):
             targets = job.targets.address
             self._tight_ways.recall(
-                job, Map(previous), lambda n: self._origin(n, bytes(targets[n]))
+                job,
+                Map(previous),
+                lambda n: self.origin(Flow(0, Method.UDP, bytes(targets[n]), 0, n)),
             )
 
     def revise(self, job: Job) -> None:
@@ -109,9 +111,11 @@ class ResponderEstimate:
 
     def burst_toward(self, flow: Flow, router: Address | None = None) -> int:
         """The smallest of `router`, and of any that is placed there or has refused its origin."""
-        bursts = [burst for space, burst in self._placed if flow.target in space]
-        bursts += [self._listed[router].burst] if router in self._listed else []
-        return min([*bursts, self._bursts.get(self.origin(flow), self._any_burst)])
+        least = self._bursts.get(self.origin(flow), self._any_burst)
+        for space, burst in self._placed:
+            if burst < least and flow.target in space:
+                least = burst
+        return min(least, self._listed[router].burst) if router in self._listed else least
 
     def is_listed(self, address: Address) -> bool:
         return address in self._listed
@@ -120,8 +124,9 @@ class ResponderEstimate:
         return address in self._listed or address in self._gauges.seen_by
 
     def spender(self, flow: Flow, result: Result) -> Address | None:
-        is_own = result.responder == result.target
-        return spender(result, is_own and (flow.purpose is _ALIAS or self.is_router(result.target)))
+        if result.responder != result.target:
+            return spender(result, False) if result.responder else None
+        return spender(result, flow.purpose is _ALIAS or self.is_router(result.target))
 
     def sort(
         self, flow: Flow, hop: int, footprint: Footprint, like: tuple[Hashable, ...]
@@ -163,24 +168,25 @@ class ResponderEstimate:
     def chances(self, request: Request) -> tuple[Chances, int]:
         """The footprint with its precautions, and the flags."""
         flow, footprint, flags = request.flow, request.footprint, request.flags
+        hop = request.hop_limit
         precautions: Chances = ()
         if self.diverted and self.origin(flow) in self.diverted:
             flags |= DIVERTED
         if flags & ALIAS or self.is_router(flow.target):
             precautions = ((flow.target, -1.0),)
             flags |= ECHO if flow.method in _ECHOES else 0
-        if flags & ALIAS and (lans := self._lans_beside(flow.target)):
-            precautions += ((trial(lans), -1.0),)
-        if flow.results and (last := self.last_before(request.flow, request.hop_limit)):
-            doubt = 1 - sum([chance for address, chance in footprint if address])
-            if any(a and self._gauges.are_one(a, last[0]) for a, _ in footprint):
+            if flags & ALIAS and (lans := self._lans_beside(flow.target)):
+                precautions += ((trial(lans), -1.0),)
+        if flow.results and (last := self.last_before(flow, hop)):
+            if self._names(request, last[0]):
                 flags |= BEYOND
-            if doubt > LIKELY:
+            if (doubt := 1 - named_chance(footprint)) > LIKELY:
                 precautions += self._past(last, doubt, bool(flags & LIVE))
-        if (way := _way(flow, request.hop_limit)) in self._asked and not flags & ALIAS:
+        if (way := _way(flow, hop)) not in self._asked:
+            self._asked.add(way)
+        elif not flags & ALIAS:
             precautions += ((trial(way), -1.0),)
             flags |= WARY  # a change of route would take them all to one router
-        self._asked.add(way)
         if not flags & (ALIAS | LIVE | SEEKING) and self._may_overshoot(request, way):
             precautions += ((trial(flow.target[:8]), -1.0),)
             flags |= WARY * (flow.prefix in self._behind_tight)
@@ -193,7 +199,7 @@ class ResponderEstimate:
         if _is_blind_and_far(request) and (met := self._met.get(self.origin(flow))) and met.refuser:
             precautions += ((met.refuser, -met.refused),) if met.refused > FAIR else ()
         refuser, hops = self._refusers.get(flow.prefix, (None, 0))
-        if refuser and request.hop_limit >= hops:
+        if refuser and hop >= hops:
             flags |= BEYOND
             surest = max([chance for address, chance in footprint if address], default=0)
             is_known = refuser in self._listed or self._gauges.learned_rate(refuser)
@@ -201,12 +207,13 @@ class ResponderEstimate:
                 precautions += ((refuser, -1.0),)
         if self._refusals and (stop := self.refuser_of(request)):
             precautions += ((stop, -1.0),)
-        tight, hop, is_seeking = self._tight, request.hop_limit, bool(flags & SEEKING)
-        if tight and (end := tight.may_answer(flow, hop, _before(flow, hop), is_seeking)):
+        if (tight := self._tight) and (
+            end := tight.may_answer(flow, hop, _before(flow, hop), bool(flags & SEEKING))
+        ):
             flags |= BEYOND * tight.was_refused(flow.prefix)
             others = sum([c for a, c in footprint if a and not self._gauges.are_one(a, end)])
             precautions += ((end, others - 1),) if others < SURE else ()
-        if self._tight_ways.routers and sum([c for a, c in footprint if a]) < SURE:
+        if self._tight_ways.routers and named_chance(footprint) < SURE:
             precautions += self._tight_ways.charge(self.origin(flow), flow.vantage, hop)
         request.flags = request.flags & ~DEAR | flags & BEYOND
         if not self._gauges.has_dear_refusers:
@@ -220,7 +227,7 @@ class ResponderEstimate:
 
     def is_belied(self, request: Request) -> bool:
         """Whether its claim trusts a guess that a reply has refuted while it waited for a slot."""
-        stranger = self._stranger(request.trusted_way)
+        stranger = self._stranger(way) if (way := request.trusted_way) else None
         return stranger is not None and not self._names(request, stranger)
 
     def _may_overshoot(self, request: Request, way: bytes) -> bool:
@@ -246,21 +253,27 @@ class ResponderEstimate:
         return np.unique(self._addresses.view(">u8")[:, 0].astype(np.uint64))
 
     def _is_tight(self, router: Address) -> bool:
-        return self._listed.get(router, self.usual).rate < self.usual.rate
+        return router in self._listed and self._listed[router].rate < self.usual.rate
 
     def _stranger(self, way: bytes) -> Address | None:
         return self._surprises[0].get(way) or self._surprises[1].get(way)
 
     def _names(self, request: Request, router: Address) -> bool:
-        return any(a and self._gauges.are_one(a, router) for a, _ in request.footprint)
+        identity_of = self._gauges.identities.get
+        identity = identity_of(router, router)
+        for address, _ in request.footprint:
+            if address and identity_of(address, address) == identity:
+                return True
+        return False
 
     def _past(self, last: tuple[Address, int], doubt: float, is_live: bool) -> Chances:
         """The router may refuse it, or one that is never heard may answer. Both are presumed at
         first. A live trace may always be refused."""
         router, part = last[0], doubt / (self._passed.get(last[0], 0) + 1)
         refused, silent = self._refused.get(router, 0) + LIKELY, self._silent.get(router, 0) + 1
-        chances = (router, doubt if is_live else refused * part), (shadow(*last), silent * part)
-        return tuple([(address, -chance) for address, chance in chances if chance > SLIGHT])
+        refusal, silence = doubt if is_live else refused * part, silent * part
+        chances: Chances = ((router, -refusal),) if refusal > SLIGHT else ()
+        return (*chances, (shadow(*last), -silence)) if silence > SLIGHT else chances
 
     def dear_refuser(self, request: Request, least: float = FAIR) -> Address | None:
         """A router that has few Unreachables to give, and may spend one on this probe."""
@@ -275,7 +288,7 @@ class ResponderEstimate:
         if toward(flow) in self._unrefused and not refuser:
             return None
         named = [address for address, chance in request.footprint if chance >= least]
-        if sum([chance for address, chance in request.footprint if address]) < SURE:
+        if named_chance(request.footprint) < SURE:
             last, tight = self.last_before(request.flow, request.hop_limit), self._tight
             named += last and last[0], refuser if hop >= hops else None
             if tight and tight.was_refused(flow.prefix):
@@ -294,7 +307,8 @@ class ResponderEstimate:
 
     def take_hop(self, flow: Flow, result: Result) -> None:
         self._expired[0].add(_way(flow, result.hop_limit))
-        if (stop := self._refusals.get(_pair(flow))) and stop[1] <= OWN_HOPS < result.hop_limit:
+        stop = self._refusals.get(_pair(flow)) if self._refusals else None
+        if stop and stop[1] <= OWN_HOPS < result.hop_limit:
             del self._refusals[_pair(flow)]  # its provider has a route again
         if result.responder and self._gauges.learned_rate(result.responder):
             self._expiries.add(self._sight(result.responder, flow, result.hop_limit))
@@ -335,7 +349,7 @@ class ResponderEstimate:
             met.asked = min(met.asked + 1, RECENT_PROBES)
             met.refused += (is_refused - met.refused) / met.asked
             met.refuser = router if is_refused else met.refuser
-        if last := self.last_before(request.flow, request.hop_limit):
+        if request.flow.results and (last := self.last_before(request.flow, request.hop_limit)):
             self._passed[last[0]] += 1
             if router and self._gauges.are_one(router, last[0]):
                 self._refused[last[0]] += 1
@@ -349,11 +363,8 @@ class ResponderEstimate:
         return not is_past
 
     def origin(self, flow: Flow) -> bytes:
-        return self._origin(flow.prefix, flow.target)
-
-    def _origin(self, prefix: int, target: Address) -> bytes:
-        origin = prefix != NO_PREFIX and self._origins[prefix]
-        return _as_name(origin) if origin else target[:4]
+        origin = flow.prefix != NO_PREFIX and self._origins[flow.prefix]
+        return _as_name(origin) if origin else flow.target[:4]
 
     def _sight(self, router: Address, flow: Flow, hop: int) -> tuple[Address, int, int]:
         return self._gauges.identities.get(router, router), flow.vantage, hop
@@ -386,7 +397,10 @@ def _is_blind_and_far(request: Request) -> bool:
 
 
 def _before(flow: Flow, hop_limit: int) -> Result | None:
-    for hop in sorted(results := flow.results, reverse=True):
-        if hop < hop_limit and results[hop].outcome is _TIME_EXCEEDED:
-            return results[hop]
-    return None
+    results, top = flow.results, 0
+    if (last := results.get(hop_limit - 1)) and last.outcome is _TIME_EXCEEDED:
+        return last
+    for hop in results:
+        if top < hop < hop_limit and results[hop].outcome is _TIME_EXCEEDED:
+            top = hop
+    return results[top] if top else None

@@ -25,8 +25,9 @@ class Waits:
         slowest_s = self._shared_s
         if vantage in self.lagging:
             slowest_s = max(slowest_s, self.lagging[vantage])
-        wait_s = min(max(1.5 * slowest_s + 0.05, LEAST_WAIT_S), MOST_WAIT_S)
-        return wait_s if self._timed > TIMED_REPLIES else max(wait_s, FIRST_WAIT_S)
+        least_s = LEAST_WAIT_S if self._timed > TIMED_REPLIES else FIRST_WAIT_S
+        wait_s = 1.5 * slowest_s + 0.05
+        return least_s if wait_s < least_s else wait_s if wait_s < MOST_WAIT_S else MOST_WAIT_S
 
     def take(self, vantage: int, router: Address, rtt_s: float) -> None:
         self._timed += 1

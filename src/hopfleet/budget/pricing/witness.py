@@ -24,6 +24,9 @@ FLOOD = 19  # unforeseen replies in the time of two bursts; fewer come by chance
 DIVERTED_S = 8.0  # until the silences of its drops have been told, and have faded
 REST_S = 1.0  # after a flood, which may have used up the router's whole sliding second
 
+# An enum is slow to ask.
+_SILENCE, _EXPIRY, _REFUSAL = Outcome.UNANSWERED, Outcome.TIME_EXCEEDED, Outcome.UNREACHABLE
+
 
 class Witness:
     def __init__(
@@ -73,17 +76,17 @@ class Witness:
         router, request.is_twin = self._responder_estimate.spender(flow, result), twin is not None
         self._gauges.take(flow, result, router, now)
         self._misses.take(request, result, router)
-        if result.outcome is Outcome.UNANSWERED:
+        if result.outcome is _SILENCE:
             self._unanswered[0][result.id] = request
             # A late error takes as long to get here as this result did.
-            due = now + max(DISCOVERY_S - max(request.wait_s - self._gauges.wait_s, 0), 0)
+            due = now + DISCOVERY_S
+            if request.wait_s:
+                due = now + max(DISCOVERY_S - max(request.wait_s - self._gauges.wait_s, 0), 0)
             self._silent.add(max(due, request.slot + LATE_S), (result.id, True, request))
             return
-        is_hop = result.outcome is Outcome.TIME_EXCEEDED
-        back = result.rtt_ms, result.reply_hop_limit * is_hop
-        is_refused = result.outcome is Outcome.UNREACHABLE
+        is_hop, is_refused = result.outcome is _EXPIRY, result.outcome is _REFUSAL
         payer = self._payer(flow, result, router) if is_refused else router
-        self._tell(request, payer, is_refused, *back)
+        self._tell(request, payer, is_refused, result.rtt_ms, result.reply_hop_limit * is_hop)
         if is_refused:
             self._responder_estimate.take_refusal(flow, result)
             if result.code == ADDRESS_UNREACHABLE:
@@ -192,8 +195,9 @@ class Witness:
         self._responder_estimate.count(request, router, refused)
         flow = request.flow
         flow_hop = hash((flow.vantage, flow.prefix, flow.key)) + request.hop_limit
-        back = rtt_ms / 2000, reply_hop_limit, flow_hop
-        self._booker.answers.append((request.claim, router, flow.vantage, refused, *back))
+        self._booker.answers.append(
+            (request.claim, router, flow.vantage, refused, rtt_ms / 2000, reply_hop_limit, flow_hop)
+        )
 
 
 def _may_show_router(request: Request) -> bool:

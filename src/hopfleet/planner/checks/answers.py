@@ -156,7 +156,9 @@ class Answers:
 def _grouped(rows: Array, keys: Array) -> dict[int, Array]:
     order = keys.argsort(kind="stable")
     starts = run_starts(keys[order])
-    return dict(zip(keys[order[starts]].tolist(), np.split(rows.take(order), starts)[1:], strict=True))
+    return dict(
+        zip(keys[order[starts]].tolist(), np.split(rows.take(order), starts)[1:], strict=True)
+    )
 
 
 def _joined(parts: list[Array]) -> Array:
