@@ -121,7 +121,7 @@ class Discovery:
 
     def tick(self, now: float) -> list[Request]:
         self._now = now
-        again = [each for address in self._freed for each in self._waiting.pop(address, ())]
+        again = [each for address in self._freed for each in self._take_freed(address)]
         self._freed, released = {}, [each for each in again if not self.holds(each)]
         while self._looks and self._looks[0][0] <= now:
             if self._look_at.get(address := heappop(self._looks)[1], math.inf) <= now:
@@ -182,6 +182,20 @@ class Discovery:
     def take_wavering(self, flow: Flow) -> None:
         """Two routers have answered one of its hops."""
         self._uneven.add(self._way(flow))
+
+    def _take_freed(self, lane: bytes) -> Collection[Request]:
+        """Those that a silence may speak for. Hundreds of other vantages' may wait beside them."""
+        waiting = self._waiting.pop(lane, ())
+        if not waiting or waiting[0].flow.prefix == NO_PREFIX:
+            return waiting
+        freed, others = list[Request](), deque[Request]()
+        for each in waiting:
+            is_heard_of = _speak_for(self._unanswered.get(lane, ()), each.flow)
+            is_dark = is_heard_of and self._is_dark(each.flow, self._last_before(each))
+            (freed if is_dark else others).append(each)
+        if others:
+            self._waiting[lane], self._answered[lane] = others, None
+        return freed
 
     def _plan_look(self, first: Request, sent: list[Request]) -> None:
         """For when a silence would leave its place. Thousands of lanes wait, each for seconds."""
