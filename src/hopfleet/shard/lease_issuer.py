@@ -111,7 +111,6 @@ class LeaseIssuer:
         self._shards = job.settings.shards
         self.beat_s = min(max(len(job.vantages) / SHARD_BEATS_PER_S, MIN_BEAT_S), MAX_BEAT_S)
         self._waking_beat_s = self.beat_s
-        self._review_s = min(max(len(job.vantages) / REVIEWED_PER_S, REVIEW_S), MAX_BEAT_S / 3)
         self._resting_beat_s = self._shards * len(job.vantages) / SHARD_BEATS_PER_S
         self._needed_at, self.awake_at = now, -math.inf
         self._hold_s = self._report_s = self._relief_s = self._leases_per_s = 0.0
@@ -407,6 +406,7 @@ class LeaseIssuer:
                     seat.overdue_at = min(seat.open.values(), default=math.inf)
         if living and judged_at >= self._judged_at + SPELL_S:
             living = self._judge(living, judged_at)
+        self._review_s = min(max(len(living) / REVIEWED_PER_S, REVIEW_S), MAX_BEAT_S / 3)
         self._keep_in_touch(living, now)
         if self._are_most_away():
             for seat in self._seats:
