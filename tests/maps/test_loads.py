@@ -11,6 +11,7 @@ from hopfleet.core.addresses import parse
 from hopfleet.core.errors import InputError
 from hopfleet.core.probes import Outcome
 from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.lab.emulator.tables import Fate, Hashed
 from hopfleet.lab.simulator import simulate
 from hopfleet.maps.loads import loads
 from hopfleet.maps.reader import Map
@@ -110,3 +111,18 @@ def test_the_counts_are_those_of_the_emulators_routers(tmp_path):
         assert answered == tally["requests"] - tally["drops"]
         assert tally["drops"] / 2 <= asked - answered <= tally["drops"]
         assert own[1:] or abs(own[0].peak_per_s - tally["peak"]) <= 2
+
+
+def test_a_shorter_per_packet_branch_is_no_drop(tmp_path):
+    """It takes a probe past the last hop, where the longer one brings the same probe's answer."""
+    drawing = Drawing(3).sites("core lb m join edge#", 1, 60, [Fate.DARK])
+    drawing.link("lb x y join").set("lb", hashed=Hashed.PACKET)
+    missed = []
+
+    def watch(_, statuses):
+        missed.extend(each.missed for each in statuses[0].hottest)
+
+    network = drawing.network()
+    run = simulate(network, network.job(), tmp_path, progress=watch, progress_every_s=10)
+    found = loads(Map(run.map_dir))
+    assert found.asked - found.answered <= 5 and max(missed) <= 10

@@ -98,7 +98,7 @@ def build(
             numbered = aside.map(book.columns, [found.pop(name) for name in NUMBERED_AHEAD])
             own, sources = OwnResults(found, job, book), CommonSources(found["aliases"])
             late, targets = LateSenders(book), TargetAnswers(book)
-            requests, others = Requests(book, len(job.vantages)), selection.read(selection.others)
+            requests, others = Requests(book, job), selection.read(selection.others)
             sources.hear(others)
             requests.hear_others(others)
             contradictions, guards = Contradictions(found, job, book), Guards(book)

@@ -53,8 +53,9 @@ class Counts(NamedTuple):
 
 
 class Requests:
-    def __init__(self, book: AddressBook, vantages: int) -> None:
-        self._book, self._vantages = book, vantages
+    def __init__(self, book: AddressBook, job: Job) -> None:
+        self._book, self._vantages = book, len(job.vantages)
+        self._origins = np.append(job.targets.asn, 0)  # the last is for NO_PREFIX
         self._heard: list[Array] = []  # the vantages of `_keys`
         self._misses: list[tuple[Array, Array]] = []  # keys as below, and their vantages
         self._keys: list[Array] = []  # (address, millisecond, whether it answered), by part
@@ -83,6 +84,8 @@ class Requests:
         flows, time = hashed(flow_hashes(hops), vantage), np.nan_to_num(time)
         near = heard[np.isin(flows[heard], flows[silent])]
         twin = _twins(near, silent, lambda rows: hashed(flows[rows], hop[rows]), time)
+        expired = heard[outcome[heard] == Outcome.TIME_EXCEEDED]
+        twin[self._are_beyond(hops, sender, expired, twin)] = NONE
         refusal = _twins(near[outcome[near] == Outcome.UNREACHABLE], silent, flows.take, time)
         # At its own distance a router sends Time Exceeded instead, if it sends any.
         spare = np.maximum(quoted[refusal].astype(int) - 1, 1)
@@ -100,6 +103,21 @@ class Requests:
         self._keys.append(keys(heard, heard) | 1)
         self._misses.append((keys(silent, twin), vantage[silent]))
         self._heard.append(vantage[heard])
+
+    def _are_beyond(self, hops: pa.Table, sender: Array, expired: Array, twins: Array) -> Array:
+        """Whether each twin's router has also answered its vantage nearer by, toward its origin.
+        A shorter per-packet branch then takes a probe past that router."""
+        vantage, prefix, hop = (to_numpy(hops[name]) for name in ("vantage", "prefix", "hop_limit"))
+
+        def keys(rows: Array) -> Array:
+            origin = self._origins[np.minimum(prefix[rows], len(self._origins) - 1)]
+            way = hashed(origin, sender[rows].astype(np.int64) << 16 | vantage[rows])
+            return np.asarray((way >> np.uint64(9)).astype(np.int64) << 8 | hop[rows])
+
+        seen = distinct(keys(expired[np.isin(sender[expired], sender[twins])]))
+        own = keys(twins)
+        is_beyond = seen.searchsorted(own >> 8 << 8) < seen.searchsorted(own)
+        return np.asarray(is_beyond & np.isin(twins, expired))
 
     def _routers_misses(self, router: Array, is_router: Array) -> Array:
         """Without those of a vantage that loses far more than the others, unless routers' limits

@@ -1,7 +1,8 @@
 """Silences that a router may have dropped, from which the calendar learns its limits.
 
 A miss is sure if its *twin*, a probe of the same flow that ends at the same router, was answered.
-The planner has no use for most twins, so some are sent from here.
+The planner has no use for most twins, so some are sent from here. A shorter per-packet branch takes
+a probe past a router, so no silence counts beyond the nearest hop at which its way has met it.
 """
 
 import math
@@ -22,6 +23,7 @@ SUSPECT, PROBABLE = 0.1, 0.5  # chances of a router, from which on a silence is 
 # Twins are sent for as long as they pay at that router. After that a few probable silences still
 # get one, since a flood may come later, or may have drowned the twins too.
 VAIN_TWINS, SILENCES_FOR_TWIN = 4, 4
+NEAREST_S = 120.0  # after which a route may have become longer
 OUTAGE_S = 3.0  # without any reply to a vantage, which no bucket explains
 
 
@@ -60,6 +62,8 @@ class Misses:
         self._hearing: defaultdict[int, _Hearing] = defaultdict(_Hearing)
         self._vain: defaultdict[Address, float] = defaultdict(float)  # twins, by identity
         self._nameless: dict[tuple[int, int], Address] = {}  # by vantage and hop; in no footprint
+        # For addresses that have missed, by way: the nearest hop that they answered, and when.
+        self._nearest: dict[Address, dict[tuple[int, bytes], tuple[int, float]]] = {}
         self._due: Agenda[tuple[int, Result | None]] = Agenda()  # ids, with each earlier twin
         # In two generations, by the last one's id: the silences in a row at one hop of a flow.
         self._open: tuple[dict[int, list[Request]], dict[int, list[Request]]] = ({}, {})
@@ -89,6 +93,8 @@ class Misses:
             self._nameless.pop(place, None)
             if router and not is_identity(router):
                 self._nameless[place] = router
+            elif router in self._nearest and not self._is_beyond(request, router):
+                self._nearest[router][self._way(request)] = result.hop_limit, request.slot
         if result.outcome is Outcome.UNANSWERED:
             request.missed_at = None
             hearing = self._hearing[request.flow.vantage]
@@ -114,6 +120,8 @@ class Misses:
         router = self._responder_estimate.spender(last.flow, reply)
         for request in self.forget(probe_id):
             if router and request.slot <= last.slot:
+                if not _is_refusal(reply) and self._is_beyond(request, router):
+                    continue
                 self._vain.pop(self._gauges.identities.get(router, router), None)
                 self._tell(request, router, _is_refusal(reply), is_sure=True)
 
@@ -130,6 +138,8 @@ class Misses:
         if not address or chance < SUSPECT or request.flags & (ALIAS | LIVE):
             return
         if not self._responder_estimate.may_have_dropped(request, address):
+            return
+        if not request.flags & BEYOND and self._is_beyond(request, address):
             return
         if chance > PROBABLE:
             self._tell(request, address, bool(request.flags & BEYOND), is_sure=False)
@@ -151,6 +161,18 @@ class Misses:
         )
         twin.flags |= request.flags & BEYOND
         self.twins.append(twin)
+
+    def _way(self, request: Request) -> tuple[int, bytes]:
+        return request.flow.vantage, self._responder_estimate.origin(request.flow)
+
+    def _is_beyond(self, request: Request, router: Address) -> bool:
+        if any(
+            reply.responder == router and hop < request.hop_limit and not _is_refusal(reply)
+            for hop, reply in request.flow.results.items()
+        ):
+            return True
+        heard = self._nearest.setdefault(router, {}).get(self._way(request))
+        return bool(heard and heard[0] < request.hop_limit and request.slot < heard[1] + NEAREST_S)
 
     def _tell(self, request: Request, router: Address, refused: bool, is_sure: bool) -> None:
         if request.missed_at is None:  # the same time each time, whatever the clocks do meanwhile
