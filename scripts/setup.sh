@@ -3,6 +3,22 @@
 root=$(cd "$(dirname "$0")/.." && pwd)
 export PATH="$root/.venv/bin:$PATH:$root/.vendor/usr/bin"
 
+# The newest tested Python that can build the project. But one that was optimised with profiles comes
+# first, as distributions' and conda's are. pyenv's are not, and take about a quarter longer.
+best_python() {
+    local candidate ranked
+    ranked=$({ type -aP python3.{14,13,12,11} python3 || true; } | while read -r candidate; do
+        "$candidate" - 2>/dev/null <<'END' || true
+import ensurepip, pathlib, ssl, sqlite3, sys, sysconfig
+assert sys.version_info >= (3, 11) and not sysconfig.get_config_var("Py_GIL_DISABLED")
+assert pathlib.Path(sysconfig.get_path("include"), "Python.h").exists()
+is_fast = sys.base_prefix == "/usr" or "enable-optimizations" in sysconfig.get_config_var("CONFIG_ARGS")
+print(int(sys.version_info < (3, 15)), int(is_fast), sys.version_info.minor, sys.executable)
+END
+    done | sort --stable --reverse --key 1,3 | sed -n '1s/^. . [0-9]* //p')
+    echo "${ranked:-python3}"
+}
+
 # install_project [EXTRA]: make .venv, unless it was made from these very files.
 install_project() {
     local stamp="$root/.venv/installed${1:-}" wanted
@@ -12,7 +28,7 @@ install_project() {
     fi
     echo "Installing hopfleet into $root/.venv" >&2
     if [[ ! -x $root/.venv/bin/pip ]]; then
-        "${PYTHON:-python3}" -m venv --clear "$root/.venv"
+        "${PYTHON:-$(best_python)}" -m venv --clear "$root/.venv"
     fi
     (cd "$root" && python -m pip install --quiet --disable-pip-version-check \
         --constraint constraints.txt --editable ".${1:+[$1]}") >&2
