@@ -1,7 +1,6 @@
 """Authenticated byte streams: the seam at which tests replace the network."""
 
 import asyncio
-import asyncio.sslproto
 import ipaddress
 import os
 import socket
@@ -15,6 +14,7 @@ from typing import Protocol
 
 from hopfleet.core.errors import InputError
 from hopfleet.net.identity import SERVER_NAME, Peer
+from hopfleet.net.tls import TlsTransport, shake_hands
 from hopfleet.net.tokens import digest_of, read_revoked
 
 LOOPBACK = "127.0.0.1"
@@ -29,9 +29,6 @@ HANDSHAKE_S = 120.0
 DEAD_PEER_S = 5
 
 _TCP_INFO_RTT = struct.Struct("68xI")  # tcpi_rtt of Linux's `struct tcp_info`, in microseconds
-
-# asyncio gives each TLS connection a 256 KiB buffer, and offers no argument to change it.
-asyncio.sslproto.SSLProtocol.max_size = 32 << 10
 
 
 def split_address(address: str) -> tuple[str, int]:
@@ -126,6 +123,7 @@ class TlsNetwork:
         self._credentials = credentials
         self._client_context = tls_context(credentials)
         self._revoked = read_revoked(credentials.parent).union(leaked)
+        self._handshakes: set[asyncio.Task[None]] = set()
 
     @cached_property
     def _server_context(self) -> ssl.SSLContext:
@@ -134,14 +132,23 @@ class TlsNetwork:
     async def listen(
         self, address: str, accept: Callable[[], asyncio.Protocol]
     ) -> tuple[Listener, str]:
-        host, port = split_address(address)
-        server = await asyncio.get_running_loop().create_server(
-            accept,
+        (host, port), context = split_address(address), self._server_context
+        loop = asyncio.get_running_loop()
+
+        async def serve(sock: socket.socket, protocol: asyncio.Protocol) -> None:
+            with suppress(OSError):
+                await _secure(sock, context, protocol, None)
+
+        def begin(sock: socket.socket) -> None:
+            self._handshakes.add(task := loop.create_task(serve(sock, accept())))
+            task.add_done_callback(self._handshakes.discard)
+            task.add_done_callback(lambda _: sock.close())  # if it never ran
+
+        server = await loop.create_server(
+            lambda: _Handover(begin),
             await asyncio.to_thread(listen_host, host),
             port,
             backlog=BACKLOG,
-            ssl=self._server_context,
-            ssl_handshake_timeout=HANDSHAKE_S,
         )
         for listening in server.sockets:  # accepted sockets inherit the options
             _detect_dead_peers(listening)
@@ -154,17 +161,10 @@ class TlsNetwork:
         with closing(plain):
             connected = plain.get_extra_info("socket").dup()
         _detect_dead_peers(connected)
-        await loop.create_connection(
-            lambda: protocol,
-            sock=connected,
-            ssl=self._client_context,
-            server_hostname=SERVER_NAME,
-            ssl_handshake_timeout=HANDSHAKE_S,
-        )
+        await _secure(connected, self._client_context, protocol, SERVER_NAME)
 
     def identify(self, transport: asyncio.BaseTransport) -> Peer | None:
-        certificate = transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
-        if digest_of(certificate) in self._revoked:
+        if digest_of(transport.get_extra_info("certificate")) in self._revoked:
             return None
         return Peer.from_uri(dict(transport.get_extra_info("peercert")["subjectAltName"])["URI"])
 
@@ -176,6 +176,35 @@ class TlsNetwork:
         sock = transport.get_extra_info("socket")
         info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_RTT.size)
         return float(_TCP_INFO_RTT.unpack(info)[0]) / 1e6
+
+
+class _Handover(asyncio.Protocol):
+    """Takes an accepted socket from asyncio, before that has read from it."""
+
+    def __init__(self, take: Callable[[socket.socket], None]) -> None:
+        self._take = take
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        with closing(transport), suppress(OSError):  # out of files: the caller will try again
+            self._take(transport.get_extra_info("socket").dup())
+
+
+async def _secure(
+    plain: socket.socket, context: ssl.SSLContext, protocol: asyncio.Protocol, server: str | None
+) -> None:
+    """As a client of that `server`, or else as a server."""
+    with plain:
+        plain.setblocking(False)
+        sock = context.wrap_socket(
+            plain, server is None, do_handshake_on_connect=False, server_hostname=server
+        )
+    try:
+        async with asyncio.timeout(HANDSHAKE_S):
+            await shake_hands(sock)
+        TlsTransport(sock, protocol)
+    except BaseException:
+        sock.close()
+        raise
 
 
 def _detect_dead_peers(sock: socket.socket) -> None:
