@@ -1,13 +1,15 @@
 """What agents, relays and lessors cost, and how long a lease takes to come back as a result.
 
-python -m bench.agent [--agents 600] [--shards 14] [--rate 80] [--receipts]
+python -m bench.agent [--agents 600] [--shards 14] [--rate 80] [--part-of N] [--receipts]
 
-Every process is real, but shards only lease at random and gateways answer at once.
+Every process is real, but shards only lease at random, and gateways answer most probes after a
+random round trip. With `--part-of 600`, a few agents are held and beat as if they were 600.
 """
 
 import argparse
 import asyncio
 import gc
+import heapq
 import itertools
 import json
 import os
@@ -19,6 +21,7 @@ import tempfile
 import time
 import timeit
 from collections import Counter
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from time import monotonic
@@ -38,12 +41,14 @@ from hopfleet.packets.probes import build
 from hopfleet.packets.replies import parse
 from hopfleet.relay.relay import Relay
 from hopfleet.relay.trunks import Trunks
+from hopfleet.shard import lease_issuer as issuing
 from hopfleet.shard.lease_issuer import LeaseIssuer
 
 SOURCE, TARGET, ROUTER = (addresses.parse(f"2001:db8:{n}::1") for n in "af1")
 WARM_UP_S, MEASURE_S, TICK_S, SAVE_S = 15.0, 10.0, 0.02, 0.6
 RELAYS, GATEWAYS = 3, 4
-LEAST_ANSWERED = 0.9  # of the probes asked for, or the cost of one means nothing
+ROUND_TRIP_S, SILENT = (0.01, 0.14), 0.1
+LEAST_ANSWERED = 0.8  # of the probes asked for, or the cost of one means nothing
 NAMES = {-1: "expired"} | {outcome: outcome.name for outcome in Outcome}
 
 
@@ -64,9 +69,16 @@ def time_pieces():
 
 
 def answer(gateway):
+    replies = []
     while True:
-        packet, agent = gateway.recvfrom(2_000)
-        gateway.sendto(time_exceeded(packet), agent)
+        gateway.settimeout(max(replies[0][0] - monotonic(), 1e-3) if replies else None)
+        with suppress(TimeoutError):
+            packet, agent = gateway.recvfrom(2_000)
+            if random.random() >= SILENT:
+                at = monotonic() + random.uniform(*ROUND_TRIP_S)
+                heapq.heappush(replies, (at, time_exceeded(packet), agent))
+        while replies and replies[0][0] <= monotonic():
+            gateway.sendto(*heapq.heappop(replies)[1:])
 
 
 async def serve_shard(home, address, job, rate, begin):
@@ -80,7 +92,7 @@ async def serve_shard(home, address, job, rate, begin):
     def receive(ask, send):
         for result in lease_issuer.receive(ask, send, now := monotonic())[1]:
             if (at := leased_at.pop(result.id, 0)) > begin:
-                waits.extend([now - at] * (result.outcome is not Outcome.NOT_SENT))
+                waits.extend([now - at] * (result.outcome is Outcome.TIME_EXCEEDED))
                 outcomes[result.outcome] += 1
 
     trunks = Trunks(server, receive, lambda: True)
@@ -125,7 +137,15 @@ def cpu_s(pids):
     return sum(int(thread.read_text().split()[0]) for thread in threads) / 1e9
 
 
+def wakes(pids):
+    """Of main threads."""
+    return sum(psutil.Process(pid).num_ctx_switches().voluntary for pid in pids)
+
+
 def start(options, home):
+    share = options.agents / (options.part_of or options.agents)
+    for name in "FLEET_MESSAGES_PER_S", "FEW_MESSAGES_PER_S", "SHARD_BEATS_PER_S":
+        setattr(issuing, name, getattr(issuing, name) * share)
     gateways = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(GATEWAYS)]
     for gateway in gateways:
         gateway.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
@@ -152,7 +172,9 @@ def measure(options, home):
     begin, pids = start(options, home)
     time.sleep(begin - monotonic())
     before = {kind: cpu_s(pids[kind]) for kind in pids}
+    woken = wakes(pids["agents"])
     time.sleep(MEASURE_S)
+    woken = (wakes(pids["agents"]) - woken) / MEASURE_S / options.agents
     cores = {kind: (cpu_s(pids[kind]) - before[kind]) / MEASURE_S for kind in pids}
     memory = psutil.Process(pids["agents"][0]).memory_full_info()
     waits, outcomes, gathered_at = [], Counter(), 0.0
@@ -168,11 +190,12 @@ def measure(options, home):
     asked = options.agents * options.rate * MEASURE_S
     if (answered := outcomes[str(Outcome.TIME_EXCEEDED.value)]) < LEAST_ANSWERED * asked:
         sys.exit(f"only {answered:,} of {asked:,.0f} probes were sent and answered: lower --rate")
-    rate = len(waits) / (MEASURE_S + 1 - statistics.fmean(waits))
+    rate = len(waits) / (1 - SILENT) / (MEASURE_S + 1 - statistics.fmean(waits))
     print(f"all agents were alive at every shard after {gathered_at - begin + WARM_UP_S:.1f} s")
     print(f"{rate:,.0f} probes a second; load {os.getloadavg()[0]:.0f}")
     for kind, used in cores.items():
         print(f"{kind}: {used:.2f} cores, {1e6 * used / rate:.0f} us a probe")
+    print(f"an agent wakes {woken:.1f} times a second")
     cuts = statistics.quantiles(waits, n=100)
     print(f"lease to result: median {1e3 * cuts[49]:.0f} ms, 99% within {1e3 * cuts[98]:.0f} ms")
     print(f"an agent: {memory.rss / 1e6:.0f} MB resident, {memory.uss / 1e6:.0f} MB its own")
@@ -183,6 +206,7 @@ def main():
     parser.add_argument("--agents", type=int, default=600)
     parser.add_argument("--shards", type=int, default=14)
     parser.add_argument("--rate", type=float, default=80, help="each agent's probes a second")
+    parser.add_argument("--part-of", type=int, help="the fleet whose message rates apply")
     parser.add_argument("--receipts", action="store_true")
     time_pieces()
     with tempfile.TemporaryDirectory() as home:

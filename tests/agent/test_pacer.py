@@ -1,4 +1,5 @@
 import errno
+import math
 import os
 import select
 import signal
@@ -110,3 +111,24 @@ def test_packets_leave_in_the_order_of_their_times_and_never_early(receiver, to)
         finished = finish(pacer, 100)
     assert all(at >= times[ticket] and not error for ticket, at, error in finished)
     assert b"".join(receiver.recv(1) for _ in times) == bytes(range(100))
+
+
+def rings_within(pacer, seconds):
+    poll = select.poll()
+    poll.register(pacer.bell, select.POLLIN)
+    return bool(poll.poll(1000 * seconds))
+
+
+def test_the_bell_rings_at_its_time_and_for_a_packet_only_once_it_listens(receiver):
+    with closing(Pacer(receiver.fileno(), 1)) as pacer:
+        pacer.ring(math.inf, clock() + 0.02)
+        assert not rings_within(pacer, 0.1)  # a hold that ends without a reply wakes nobody
+        receiver.sendto(b"reply", receiver.getsockname())
+        assert rings_within(pacer, 30)
+        pacer.ring(math.inf, math.inf)
+        assert not rings_within(pacer, 0)
+        for times in (0.1, math.inf), (math.inf, 0.1):
+            began = clock()
+            pacer.ring(*(began + each for each in times))
+            assert rings_within(pacer, 30)
+            assert clock() >= began + 0.1

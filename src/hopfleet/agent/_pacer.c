@@ -1,5 +1,6 @@
-/* A thread that sends each packet at its time, and never after its deadline. Waking the
- * interpreter for that would cost several times as much. _pacer.pyi documents the type. */
+/* A thread that sends each packet at its time, and never after its deadline, and a bell that wakes
+ * the interpreter only when it has work. A wake-up of that costs ten times the thread's.
+ * _pacer.pyi documents the module. */
 
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
@@ -7,8 +8,10 @@
 
 #include <errno.h>
 #include <fcntl.h>
+#include <math.h>
 #include <pthread.h>
 #include <signal.h>
+#include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
@@ -21,7 +24,7 @@
 #define sigev_notify_thread_id _sigev_un._tid
 #endif
 
-enum { STACK_BYTES = 256 << 10 };
+enum { STACK_BYTES = 256 << 10, MAX_PACKET_BYTES = 9216, READ_AT_ONCE = 8 };
 
 typedef struct Packet {
     struct Packet *next; /* once it is finished */
@@ -34,13 +37,16 @@ typedef struct Packet {
 
 typedef struct {
     PyObject_HEAD
-    int socket, gate, alarm, bell;
+    int socket, gate, alarm;
+    int bell, takeable, timer, receiver; /* the first is an epoll of the others */
     int ring_after, running;
+    double ring_at;
     pthread_t thread;
     pthread_mutex_t lock; /* of what follows */
     Packet **heap, *finished, **last;
     size_t waiting, room;
-    int untaken, stopping, failure;
+    int untaken, stopping, failure, listening;
+    double listen_at; /* infinite unless the thread is to begin `listening` */
 } Pacer;
 
 static double now(void) {
@@ -57,6 +63,19 @@ static struct itimerspec once(double at) {
 static void set_alarm(Pacer *self, double at) {
     struct itimerspec when = once(at);
     timerfd_settime(self->alarm, TFD_TIMER_ABSTIME, &when, NULL);
+}
+
+static void set_next_alarm(Pacer *self) {
+    set_alarm(self, self->waiting ? fmin(self->heap[0]->at, self->listen_at) : self->listen_at);
+}
+
+static int watch(Pacer *self, int operation, int file, int wanted) {
+    return epoll_ctl(self->bell, operation, file, &(struct epoll_event){wanted ? EPOLLIN : 0});
+}
+
+static void set_listening(Pacer *self, int wanted) {
+    if (wanted != self->listening)
+        watch(self, EPOLL_CTL_MOD, self->receiver, self->listening = wanted);
 }
 
 static int precedes(const Packet *a, const Packet *b) {
@@ -90,7 +109,7 @@ static void close_gate(int signal, siginfo_t *info, void *context) {
     int saved = errno;
     if (info->si_code == SI_TIMER) {
         Pacer *self = info->si_value.sival_ptr;
-        dup3(self->bell, self->gate, O_CLOEXEC);
+        dup3(self->takeable, self->gate, O_CLOEXEC);
     }
     errno = saved;
 }
@@ -110,18 +129,20 @@ static int send_fenced(Pacer *self, timer_t fence, Packet *packet) {
 
 /* The lock is held while sending, so no reply can be read before its probe can be taken. */
 static void send_due(Pacer *self, timer_t fence) {
+    if (self->listen_at <= now())
+        self->listen_at = INFINITY, set_listening(self, 1);
     while (self->waiting && self->heap[0]->at <= now()) {
         Packet *packet = *self->last = pop(self);
         self->last = &packet->next;
         packet->error = send_fenced(self, fence, packet);
         if (++self->untaken == self->ring_after || packet->error)
-            eventfd_write(self->bell, 1);
+            eventfd_write(self->takeable, 1);
         if (self->untaken == self->ring_after)
             break; /* so that the replies to a burst can be read */
     }
     timer_settime(fence, 0, &(struct itimerspec){0}, NULL);
-    if (self->waiting)
-        set_alarm(self, self->heap[0]->at);
+    if (self->waiting || self->listen_at < INFINITY)
+        set_next_alarm(self);
 }
 
 static void *pace(void *argument) {
@@ -139,7 +160,7 @@ static void *pace(void *argument) {
         pthread_mutex_lock(&self->lock);
         self->failure = failure;
         pthread_mutex_unlock(&self->lock);
-        eventfd_write(self->bell, 1);
+        eventfd_write(self->takeable, 1);
         return NULL;
     }
     for (int stopping = 0; !stopping;) {
@@ -170,7 +191,7 @@ static PyObject *Pacer_close(Pacer *self, PyObject *unused) {
         pthread_mutex_unlock(&self->lock);
         pthread_join(self->thread, NULL);
     }
-    int *files[] = {&self->socket, &self->gate, &self->alarm, &self->bell};
+    int *files[] = {&self->socket, &self->gate, &self->alarm, &self->bell, &self->takeable, &self->timer};
     for (size_t i = 0; i < Py_ARRAY_LENGTH(files); *files[i++] = -1)
         if (*files[i] >= 0)
             close(*files[i]);
@@ -187,17 +208,24 @@ static void Pacer_dealloc(Pacer *self) {
 }
 
 static PyObject *Pacer_new(PyTypeObject *type, PyObject *args, PyObject *keywords) {
-    int socket, ring_after;
+    int socket, ring_after, receiver = -1;
     Pacer *self;
-    if (!PyArg_ParseTuple(args, "ii", &socket, &ring_after) || !(self = (Pacer *)type->tp_alloc(type, 0)))
+    if (!PyArg_ParseTuple(args, "ii|i", &socket, &ring_after, &receiver) ||
+        !(self = (Pacer *)type->tp_alloc(type, 0)))
         return NULL;
-    self->socket = self->gate = self->alarm = self->bell = -1;
+    self->socket = self->gate = self->alarm = self->bell = self->takeable = self->timer = -1;
+    self->receiver = receiver < 0 ? socket : receiver, self->ring_at = self->listen_at = INFINITY;
     self->ring_after = ring_after, self->last = &self->finished;
     pthread_mutex_init(&self->lock, NULL);
     if ((self->socket = fcntl(socket, F_DUPFD_CLOEXEC, 0)) >= 0 &&
         (self->gate = fcntl(socket, F_DUPFD_CLOEXEC, 0)) >= 0 &&
         (self->alarm = timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC)) >= 0 &&
-        (self->bell = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) >= 0) {
+        (self->timer = timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC)) >= 0 &&
+        (self->takeable = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) >= 0 &&
+        (self->bell = epoll_create1(EPOLL_CLOEXEC)) >= 0 &&
+        !watch(self, EPOLL_CTL_ADD, self->timer, 1) &&
+        !watch(self, EPOLL_CTL_ADD, self->takeable, 1) &&
+        !watch(self, EPOLL_CTL_ADD, self->receiver, 0)) {
         pthread_attr_t small;
         pthread_attr_init(&small);
         pthread_attr_setstacksize(&small, STACK_BYTES);
@@ -233,7 +261,7 @@ static PyObject *Pacer_add(Pacer *self, PyObject *args) {
     if (fits) {
         push(self, packet);
         if (self->heap[0] == packet)
-            set_alarm(self, at);
+            set_next_alarm(self);
     }
     pthread_mutex_unlock(&self->lock);
     if (fits)
@@ -242,8 +270,24 @@ static PyObject *Pacer_add(Pacer *self, PyObject *args) {
     return PyErr_NoMemory();
 }
 
+static PyObject *Pacer_ring(Pacer *self, PyObject *args) {
+    double at, listen_at;
+    if (!PyArg_ParseTuple(args, "dd", &at, &listen_at))
+        return NULL;
+    if (at != self->ring_at) {
+        struct itimerspec when = once(self->ring_at = at);
+        timerfd_settime(self->timer, TFD_TIMER_ABSTIME, &when, NULL);
+    }
+    pthread_mutex_lock(&self->lock);
+    set_listening(self, listen_at <= now());
+    if ((listen_at = self->listening ? INFINITY : listen_at) != self->listen_at)
+        self->listen_at = listen_at, set_next_alarm(self);
+    pthread_mutex_unlock(&self->lock);
+    Py_RETURN_NONE;
+}
+
 static PyObject *Pacer_take(Pacer *self, PyObject *unused) {
-    eventfd_read(self->bell, &(eventfd_t){0});
+    eventfd_read(self->takeable, &(eventfd_t){0});
     pthread_mutex_lock(&self->lock);
     Packet *first = self->finished;
     int count = self->untaken, failure = self->failure;
@@ -263,7 +307,41 @@ static PyObject *Pacer_take(Pacer *self, PyObject *unused) {
     return list;
 }
 
+/* The interpreter's lock, which it keeps, guards the buffers. */
+static PyObject *receive(PyObject *module, PyObject *args) {
+    static char bytes[READ_AT_ONCE][MAX_PACKET_BYTES];
+    _Alignas(struct cmsghdr) char stamps[READ_AT_ONCE][CMSG_SPACE(sizeof(struct timespec))];
+    struct iovec parts[READ_AT_ONCE];
+    struct mmsghdr messages[READ_AT_ONCE];
+    int socket, left;
+    PyObject *list = PyArg_ParseTuple(args, "ii", &socket, &left) ? PyList_New(0) : NULL;
+    for (int count = READ_AT_ONCE; list && left > 0 && count == READ_AT_ONCE; left -= count) {
+        for (int i = 0; i < READ_AT_ONCE; i++) {
+            parts[i] = (struct iovec){bytes[i], MAX_PACKET_BYTES};
+            messages[i].msg_hdr = (struct msghdr){.msg_iov = &parts[i], .msg_iovlen = 1,
+                                                  .msg_control = stamps[i], .msg_controllen = sizeof *stamps};
+        }
+        count = recvmmsg(socket, messages, Py_MIN(left, READ_AT_ONCE), MSG_DONTWAIT, NULL);
+        if (count < 0 && errno != EAGAIN)
+            Py_SETREF(list, PyErr_SetFromErrno(PyExc_OSError));
+        for (int i = 0; list && i < count; i++) {
+            struct timespec at = {0};
+            if (CMSG_FIRSTHDR(&messages[i].msg_hdr))
+                memcpy(&at, CMSG_DATA(CMSG_FIRSTHDR(&messages[i].msg_hdr)), sizeof at);
+            PyObject *row = Py_BuildValue("y#L", bytes[i], (Py_ssize_t)messages[i].msg_len,
+                                          at.tv_sec * 1000000000LL + at.tv_nsec);
+            if (!row || PyList_Append(list, row) < 0)
+                Py_CLEAR(list);
+            Py_XDECREF(row);
+        }
+    }
+    return list;
+}
+
+static PyMethodDef functions[] = {{"receive", receive, METH_VARARGS}, {NULL}};
+
 static PyMethodDef methods[] = {
+    {"ring", (PyCFunction)Pacer_ring, METH_VARARGS},
     {"add", (PyCFunction)Pacer_add, METH_VARARGS},
     {"take", (PyCFunction)Pacer_take, METH_NOARGS},
     {"close", (PyCFunction)Pacer_close, METH_NOARGS},
@@ -283,14 +361,15 @@ static PyTypeObject PacerType = {
     .tp_members = members,
 };
 
-static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_pacer", NULL, -1};
+static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_pacer", NULL, -1, functions};
 
 PyMODINIT_FUNC PyInit__pacer(void) {
     struct sigaction action = {.sa_sigaction = close_gate, .sa_flags = SA_SIGINFO | SA_RESTART};
     if (sigaction(FENCE_SIGNAL, &action, NULL) < 0)
         return PyErr_SetFromErrno(PyExc_OSError);
     PyObject *module = PyModule_Create(&definition);
-    if (module && PyModule_AddType(module, &PacerType) < 0)
+    if (module && (PyModule_AddType(module, &PacerType) < 0 ||
+                   PyModule_AddIntMacro(module, MAX_PACKET_BYTES) < 0))
         Py_CLEAR(module);
     return module;
 }

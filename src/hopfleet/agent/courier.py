@@ -16,21 +16,22 @@ class Courier:
     agent stops listening for a *hold*, after which all that has gathered goes up together."""
 
     def __init__(self, prober: Prober) -> None:
-        self.listening = True  # a reply is a reason to `dispatch`
+        self.listen_at = -math.inf  # from when on a reply is a reason to `dispatch`
         self._prober = prober
         self._lines: dict[Session, Callable[[Ask], None]] = {}
-        self._ask_at, self._reported_at, self._hold_s = math.inf, -math.inf, 0.0
+        self._ask_at, self._ready_at, self._hold_s = math.inf, -math.inf, 0.0
 
     @property
     def due_at(self) -> float:
         """When to `dispatch`, if no reply comes."""
-        hold_until = self._reported_at + LATEST * self._hold_s
-        return min(self._ask_at, self._prober.timeout_at if self.listening else hold_until)
+        at = self.listen_at
+        if not self._prober.has_news and (timeout_at := self._prober.timeout_at) > at:
+            at = timeout_at
+        return at if at < self._ask_at else self._ask_at
 
     def is_ready(self, now: float) -> bool:
         """Whether an agent that is awake anyway should `dispatch`."""
-        hold_until = self._reported_at + SOONEST * self._hold_s
-        return self.listening or now >= self._ask_at or now >= hold_until
+        return now >= self._ready_at or now >= self._ask_at
 
     def connect(self, session: Session, send: Callable[[Ask], None], now: float) -> None:
         self._lines[session] = send
@@ -53,13 +54,15 @@ class Courier:
 
     def dispatch(self, now: float) -> None:
         """Send the Asks that are due. First bring the prober's results up to date."""
-        if not self.is_ready(now):
+        is_beat = now >= self._ask_at
+        if not (is_beat or (self._prober.has_news and now >= self._ready_at)):
             return
-        is_beat, self._ask_at, self.listening = now >= self._ask_at, math.inf, True
+        self._ask_at, self._prober.has_news = math.inf, False
         for session, send in self._lines.items():
             if session.is_due(now, is_beat):
                 send(ask := session.ask(now))
-                if ask.results and self._hold_s:
-                    self._reported_at, self.listening = now, False
+                if ask.results:
+                    self._ready_at = now + SOONEST * self._hold_s
+                    self.listen_at = now + LATEST * self._hold_s
             if session.ask_at < self._ask_at:
                 self._ask_at = session.ask_at

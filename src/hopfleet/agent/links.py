@@ -5,11 +5,10 @@ import socket
 import struct
 import time
 from collections.abc import Callable
-from contextlib import suppress
 from functools import partial
 from typing import Any
 
-from hopfleet.agent._pacer import Pacer
+from hopfleet.agent._pacer import MAX_PACKET_BYTES, Pacer, receive
 from hopfleet.core import addresses
 from hopfleet.core.addresses import Address
 from hopfleet.core.errors import HopfleetError, InputError
@@ -17,7 +16,6 @@ from hopfleet.net import split_address
 from hopfleet.packets import wire
 from hopfleet.packets.probes import TCP_PORT
 
-MAX_PACKET_BYTES = 9_216
 RECEIVE_BUFFER_BYTES = 4 << 20  # the kernel caps it at net.core.rmem_max
 SENDS_BETWEEN_READS = 32  # so that a burst's replies do not overflow the socket
 READING_NS, READINGS = 50_000, 5  # within which the wall clock is compared with the agent's
@@ -28,13 +26,10 @@ _SO_ATTACH_FILTER, _SO_TIMESTAMPNS, _SO_MEMINFO = 26, 35, 55
 _ETH_P_IPV6 = 0x86DD
 _SKF_HATYPE, _ARPHRD_LOOPBACK = 0xFFFFF000 + 28, 772  # a filter's way to the device's kind
 _MEMINFO_DROPS = struct.Struct("32xI")
-_TIMESPEC = struct.Struct("ll")
-_ANCILLARY_BYTES = socket.CMSG_SPACE(_TIMESPEC.size)
 
 
-def clock() -> float:
-    """The agent's clock. It is never stepped, and it runs on while the machine is suspended."""
-    return time.clock_gettime(time.CLOCK_BOOTTIME)
+# The agent's clock. It is never stepped, and it runs on while the machine is suspended.
+clock = partial(time.clock_gettime, time.CLOCK_BOOTTIME)
 
 
 class Stamps:
@@ -57,9 +52,11 @@ class Stamps:
             offsets.append(offset)
         since, now, timed = self._empty_at - QUEUEING_S, clock(), []
         for packet, stamp in packets:
-            times = [(stamp - each) / 1e9 for each in offsets]
-            fitting = [at for at in times if since <= at <= now + READING_NS / 1e9]
-            timed.append((packet, min(max(fitting, default=now), now)))
+            latest = None
+            for each in offsets:
+                if since <= (at := (stamp - each) / 1e9) <= now + READING_NS / 1e9:
+                    latest = at if latest is None else max(latest, at)
+            timed.append((packet, latest if latest is not None and latest < now else now))
         if empty_at is not None:
             self._empty_at, self._offsets_ns = empty_at, [offset]
         return timed
@@ -67,13 +64,13 @@ class Stamps:
 
 def _wall_offset_ns() -> int:
     """A pause between the two clocks' readings would pass for a step, so that is tried again."""
-    readings = []
-    for _ in range(READINGS):
+    readings: list[tuple[int, int]] = []
+    while len(readings) < READINGS:
         before, wall = time.clock_gettime_ns(time.CLOCK_BOOTTIME), time.time_ns()
         took = time.clock_gettime_ns(time.CLOCK_BOOTTIME) - before
-        readings.append((took, wall - before - took // 2))
         if took < READING_NS:
-            break
+            return wall - before - took // 2
+        readings.append((took, wall - before - took // 2))
     return min(readings)[1]
 
 
@@ -88,7 +85,7 @@ class Link:
         receiver.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
         receiver.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMPNS, 1)
         self._sender, self.receiver, self._next_hop = sender, receiver, next_hop
-        self.pacer = Pacer(sender.fileno(), SENDS_BETWEEN_READS)
+        self.pacer = Pacer(sender.fileno(), SENDS_BETWEEN_READS, receiver.fileno())
         self._drops, self._stamps = 0, Stamps()
 
     def send(self, ticket: int, packet: bytes, at: float, deadline: float) -> None:
@@ -97,13 +94,7 @@ class Link:
 
     def receive(self, most: int) -> list[tuple[bytes, float]]:
         """The first `most` waiting packets, each with the time at which the kernel got it."""
-        packets: list[tuple[bytes, int]] = []
-        began = clock()
-        with suppress(BlockingIOError):
-            while len(packets) < most:
-                packet, ancillary, _, _ = self.receiver.recvmsg(MAX_PACKET_BYTES, _ANCILLARY_BYTES)
-                seconds, nanoseconds = _TIMESPEC.unpack(ancillary[0][2])
-                packets.append((packet, seconds * 10**9 + nanoseconds))
+        began, packets = clock(), receive(self.receiver.fileno(), most)
         return self._stamps.convert(packets, began if len(packets) < most else None)
 
     def overflowed(self) -> bool:

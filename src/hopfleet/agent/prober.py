@@ -46,6 +46,7 @@ class Prober:
 
     def __init__(self, random: Random) -> None:
         self.counters: Counter[str] = Counter()
+        self.has_news = False  # set by each result
         self._tag = random.randrange(MAX_TAG)
         self._order = itertools.count()
         self._waiting: list[tuple[float, int, Flight]] = []
@@ -60,8 +61,8 @@ class Prober:
     @property
     def send_at(self) -> float:
         """When to send what is `due`. A probe waits for up to two that follow closely."""
-        if not self._waiting:
-            return math.inf
+        if len(self._waiting) < 2:
+            return self._waiting[0][0] if self._waiting else math.inf
         # The heap's three earliest are among its first seven. Gathering more would bunch a dense
         # stream, whose probes are the likeliest to meet at one router.
         starts = sorted([entry[0] for entry in self._waiting[:7]])[:3]
@@ -138,7 +139,7 @@ class Prober:
             if outcome == Outcome.REACHED:
                 return
             outcome = Outcome.LATE
-        flight.reported = True
+        flight.reported = self.has_news = True
         probe = flight.probe
         rtt_us = round((at - flight.sent_at) * 1e6)  # as in a map, so that receipts equal its rows
         flight.session.unsaved.append(
@@ -201,6 +202,7 @@ class Prober:
             flight = self._remember()
             if flight.reported:
                 continue
+            self.has_news = True
             if flight.sent_at > self._deaf_at:
                 _report_silence(flight, Outcome.UNANSWERED)
             elif self._troubles.is_jammed(flight.probe, now):
@@ -220,6 +222,7 @@ class Prober:
     def _give_up(self, flight: Flight, outcome: Outcome, code: int = 0) -> None:
         self.counters["missed"] += 1
         self._flights.pop(flight.key, None)
+        self.has_news = True
         _report_silence(flight, outcome, code)
 
     def _remember(self) -> Flight:

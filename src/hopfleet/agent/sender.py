@@ -17,7 +17,7 @@ from hopfleet.packets.probes import KEY_BYTES, build
 from hopfleet.packets.replies import Reply, parse
 
 MOST_PACKETS = 2_000  # read at once, so that a flood fills neither memory nor the event loop
-TIMER_S = 0.001  # the event loop's resolution
+TIMER_S = 0.001  # by which it wakes late, so that it never spins
 
 log = logging.getLogger(__name__)
 
@@ -25,7 +25,7 @@ log = logging.getLogger(__name__)
 class Sender:
     """Owns the link. Make it inside the event loop. `flush` sends the Asks that have gathered.
 
-    While the courier is not listening, replies wait in the socket with the kernel's timestamps,
+    Until the courier listens, replies wait in the socket with the kernel's timestamps,
     unless the socket has ever overflowed.
     """
 
@@ -37,9 +37,8 @@ class Sender:
         self._tickets = itertools.count()
         self._paced: dict[int, Flight] = {}  # by ticket
         self._loop = asyncio.get_running_loop()
-        self._timer: asyncio.TimerHandle | None = None
-        self._timer_at = math.inf
-        self._watching = self._overflowed = False
+        self._paced_until = math.inf  # no wait of theirs ends before
+        self._overflowed = False
         self._errors: set[int] = set()
         self._loop.add_reader(link.pacer.bell, self._hear)
 
@@ -50,12 +49,16 @@ class Sender:
             while flight := prober.due(at):
                 self._paced[ticket := next(self._tickets)] = flight
                 flight.sent_at = at  # until the pacer says when
+                if at + flight.probe.wait_s < self._paced_until:
+                    self._paced_until = at + flight.probe.wait_s
                 packet = build(self._source, self._key, flight.probe, flight.tag)
                 self._link.send(ticket, packet, at, flight.deadline)
-        if self.courier.is_ready(clock()):
+        now, courier = clock(), self.courier
+        # Once it listens, a reply would have rung the bell.
+        if (now < courier.listen_at and courier.is_ready(now)) or now >= (at := courier.due_at):
             self._hear()
         else:
-            self._arm()
+            self._arm(at)
 
     def settle(self) -> None:
         """Bring every session's results up to date."""
@@ -67,6 +70,10 @@ class Sender:
                 self._fail(self._paced.pop(ticket), error, now)
             else:
                 prober.sent(self._paced.pop(ticket), at)
+        self._paced_until = math.inf
+        for flight in self._paced.values():
+            if flight.sent_at + flight.probe.wait_s < self._paced_until:
+                self._paced_until = flight.sent_at + flight.probe.wait_s
         for packet, at in packets:
             reply = parse(packet, self._source, self._key)
             if isinstance(reply, Reply):
@@ -82,39 +89,20 @@ class Sender:
         prober.expire(min(heard_until, now))
 
     def close(self) -> None:
-        if self._timer:
-            self._timer.cancel()
-        self._loop.remove_reader(self._link.receiver.fileno())
         self._loop.remove_reader(self._link.pacer.bell)
         self._link.close()
 
-    def _arm(self) -> None:
-        at, now = self.courier.due_at, clock()
-        if self._paced and self.courier.listening:
-            wait_ends = min([each.sent_at + each.probe.wait_s for each in self._paced.values()])
-            at = min(at, max(wait_ends, now))
-        if at != self._timer_at:
-            if self._timer:
-                self._timer.cancel()
-            self._timer_at = at
-            if at < math.inf:
-                self._timer = self._loop.call_later(at - now + TIMER_S, self._ring)
-        if self._watching != (wanted := self.courier.listening or self._overflowed):
-            self._watching = wanted
-            if wanted:
-                self._loop.add_reader(self._link.receiver.fileno(), self._hear)
-            else:
-                self._loop.remove_reader(self._link.receiver.fileno())
-
-    def _ring(self) -> None:
-        self._timer, self._timer_at = None, math.inf
-        self._hear()
+    def _arm(self, at: float) -> None:
+        listen_at = self.courier.listen_at
+        if self._paced_until < at and listen_at < at:
+            at = max(self._paced_until, listen_at, clock())
+        self._link.pacer.ring(at + TIMER_S, -math.inf if self._overflowed else listen_at)
 
     def _hear(self) -> None:
         self.settle()
         self.courier.dispatch(clock())
         self._flush()
-        self._arm()
+        self._arm(self.courier.due_at)
 
     def _fail(self, flight: Flight, error: int, now: float) -> None:
         if error == errno.ETIME:

@@ -40,25 +40,24 @@ class Session:
         self._epoch, self._id, self._heard = NO_EPOCH, random.getrandbits(63), 0
         self._sent = self._saved = 0  # counts of this session's results
 
-    @property
-    def _has_news(self) -> bool:
-        return self._sent < self._saved + len(self.unsaved) and self._epoch != NO_EPOCH
-
     def is_due(self, now: float, is_beat: bool = False) -> bool:
         """On another session's beat it joins in, so that all come to share one."""
         early_s = (JOINING if is_beat else SOONEST) * self._beat_s + self._rest_s
-        return now >= self._asked_at + early_s or now >= self.ask_at or self._has_news
+        if now >= self._asked_at + early_s or now >= self.ask_at:
+            return True
+        return self._sent < self._saved + len(self.unsaved) and self._epoch != NO_EPOCH
 
     def ask(self, now: float) -> Ask:
-        first, results = self._sent, []
-        if self._has_news:
+        first, results, doubt_s = self._sent, [], self.clock.doubt_s
+        self._asked_at, self._rest_s, self.ask_at = now, 0.0, now + self._beat_s
+        if self._epoch != NO_EPOCH:
             start = first - self._saved
             results = self.unsaved[start : start + MAX_ASK_RESULTS]
             self._sent = first + len(results)
-        self._asked_at, self._rest_s = now, 0.0
-        self.ask_at = now if self._has_news else now + self._beat_s
-        if self.clock.doubt_s <= GOOD_DOUBT_S:
-            self._settled_at = min(self._settled_at, now)
+            if start + MAX_ASK_RESULTS < len(self.unsaved):
+                self.ask_at = now
+        if doubt_s <= GOOD_DOUBT_S and now < self._settled_at:
+            self._settled_at = now
         return Ask(
             self.vantage,
             self.round,
@@ -69,7 +68,7 @@ class Session:
             first,
             results,
             self._delay_s,
-            self.clock.doubt_s if now >= self._settled_at else math.inf,
+            doubt_s if now >= self._settled_at else math.inf,
             self._return_s,
         )
 
@@ -102,8 +101,8 @@ class Session:
         saved = self.unsaved[: grant.saved - self._saved]
         del self.unsaved[: len(saved)]
         self._saved, self._sent = grant.saved, max(self._sent, grant.saved)
-        if saved and not grant.probes:
-            self.ask_at = now  # the end of the round may wait for this
+        if saved and not (grant.probes or grant.hold_s):
+            self.ask_at = now  # the end of the round may wait for this, unless the shard is busy
         fit = len(self.unsaved) < MAX_UNSAVED and self.clock.doubt_s <= MAX_DOUBT_S
         return grant.probes if fit else [], saved
 

@@ -64,8 +64,8 @@ class AgentProcess(Process):
 
     def _arm(self) -> None:
         at = min(self._prober.send_at, self._courier.due_at)
-        if self._inbox and self._courier.listening:
-            at = min(at, self._inbox[0][0])
+        if self._inbox:
+            at = min(at, max(self._inbox[0][0], self._courier.listen_at))
         if at < self._wake_at:
             self._wake_at = at
             self.at(at, self._wake)
@@ -74,7 +74,7 @@ class AgentProcess(Process):
         if (now := self.clock()) < self._wake_at:  # an earlier wake took this one's place
             return
         self._send_due(now)
-        if self._courier.listening or now >= self._courier.due_at:
+        if now >= self._courier.listen_at or now >= self._courier.due_at:
             self._report()
         self._wake_at = math.inf
         self._arm()
