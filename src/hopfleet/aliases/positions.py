@@ -67,16 +67,21 @@ class Positions:
 
         The last column stays empty, and stands for all beyond it.
         """
-        columns, answers = columns[kept := columns < self._most], answers[kept]
+        if not (kept := columns < self._most).all():
+            columns, answers = columns[kept], answers[kept]
         if (needed := int(columns.max(initial=0)) + 2) > (width := self._table.shape[1]):
             self._table = np.pad(self._table, ((0, 0), (0, needed + needed // 4 - width)))
         is_echo = answers["id"] == ECHOED
         seen = places(answers["reply_hop_limit"], 2 * answers["delay_s"])
         rows = answers["vantage"] + LANDMARKS * ~is_echo
-        firsts = np.flatnonzero((self._table[rows, columns] == 0) & np.isin(columns, tight))
+        firsts = columns[:0]
+        if len(tight):
+            firsts = np.flatnonzero((self._table[rows, columns] == 0) & np.isin(columns, tight))
         np.maximum.at(self._table, (rows, columns), seen)
         echoed = columns[is_echo]
         located: list[int] = echoed[self._table[:LANDMARKS, echoed].all(axis=0)].tolist()
+        if not len(firsts):
+            return located
         firsts = firsts[~is_echo[firsts] & ~self.are_echoed(columns[firsts])]
         for row, place in dict.fromkeys(zip(rows[firsts], seen[firsts], strict=True)):
             there = np.flatnonzero(agree(self._table[row], np.array([place])))

@@ -1,6 +1,7 @@
 """The rows of `hops`, packed as they come. Arrow is ten times slower to read them from tuples."""
 
 import struct
+from array import array
 
 import numpy as np
 import pyarrow as pa
@@ -27,23 +28,24 @@ _CODES = [
     "?",
     "d",
     "f",
-    "B",
 ]
-# The labels are kept apart, and a step is its number in the batch.
-_NAMES = ["is_answered" if name == "mpls_labels" else name for name in _SCHEMA.names]
+# The labels and the steps are kept apart.
+_NAMES = ["is_answered" if name == "mpls_labels" else name for name in _SCHEMA.names[:-1]]
+_FIELDS = list(zip(_NAMES, _SCHEMA.types, strict=False))
 _ROW = np.dtype([(n, "V16" if c == "16s" else c) for n, c in zip(_NAMES, _CODES, strict=True)])
 _pack = struct.Struct("=" + "".join(_CODES)).pack
+_array = pa.Array.from_buffers
 
 
 class HopRows:
     def __init__(self) -> None:
         self._packed = bytearray()
-        self._labels: list[int] = []
-        self._label_ends = [0]
-        self._steps: dict[str | None, int] = {}
+        self._labels = array("I")
+        self._label_ends = array("i", [0])
+        self._steps: list[str | None] = []
 
     def __len__(self) -> int:
-        return len(self._label_ends) - 1
+        return len(self._steps)
 
     def add(
         self, vantage: int, prefix: int, purpose: Purpose, result: Result, step: str | None = None
@@ -66,23 +68,22 @@ class HopRows:
             result.responder is not None,
             result.time,
             result.wait_s,
-            self._steps.setdefault(step, len(self._steps)),
         )
+        self._steps.append(step)
         if result.mpls_labels:
-            self._labels += result.mpls_labels
+            self._labels.extend(result.mpls_labels)
         self._label_ends.append(len(self._labels))
 
     def table(self) -> pa.Table:
-        rows = np.frombuffer(self._packed, _ROW)
+        """Most batches are small, so the calls for each column count for more than the rows."""
+        rows, columns = np.frombuffer(self._packed, _ROW), []
         answered = pa.py_buffer(np.packbits(rows["is_answered"], bitorder="little"))
-        ends, labels = pa.array(self._label_ends, pa.int32()), pa.array(self._labels, pa.uint32())
-        columns = {
-            "mpls_labels": pa.ListArray.from_arrays(ends, labels),
-            "step": pa.array(list(self._steps), pa.string()).take(rows["step"]),
-        }
-        for field in _SCHEMA:
-            if (name := field.name) not in columns:
-                values = pa.py_buffer(rows[name].tobytes())
-                buffers = [answered if name == "responder" else None, values]
-                columns[name] = pa.Array.from_buffers(field.type, len(rows), buffers)
-        return pa.table(columns, schema=_SCHEMA)
+        labels = _array(pa.uint32(), len(self._labels), [None, pa.py_buffer(self._labels)])
+        for name, kind in _FIELDS:
+            if name == "is_answered":
+                buffers = [None, pa.py_buffer(self._label_ends)]
+                columns.append(_array(kind, len(rows), buffers, children=[labels]))
+            else:
+                valid = answered if name == "responder" else None
+                columns.append(_array(kind, len(rows), [valid, pa.py_buffer(rows[name].copy())]))
+        return pa.Table.from_arrays([*columns, pa.array(self._steps, pa.string())], schema=_SCHEMA)

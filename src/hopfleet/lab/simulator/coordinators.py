@@ -21,7 +21,7 @@ TAKE_OVER_S = TERM_S * (1 + MAX_DRIFT)  # after the last renewal
 START = 1e5  # of every round, on the shards' clocks: the real time would change the rounding
 CALL_TIMEOUT_S = 1.0
 BUSY_TICK_S = 0.001
-SAVE_EVERY_S = 0.1
+SAVE_EVERY_S = 0.2  # as in a real shard's first minutes
 SAVE_S = 0.02  # until a majority has fsynced
 
 Message = TypeVar("Message")
