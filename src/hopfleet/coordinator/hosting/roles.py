@@ -422,8 +422,9 @@ class _ShardRole(_Role):
             self._ticked.set()
             self._dispatch()
             is_busy = self.planner.busy
-            for _ in range(TURNS_PER_TICK):
-                await asyncio.sleep(0)
+            if is_busy or monotonic() > began + TICK_S / 2:  # or the loop turns while it sleeps
+                for _ in range(TURNS_PER_TICK):
+                    await asyncio.sleep(0)
             if not is_busy:
                 await asyncio.sleep(began + TICK_S - monotonic())
 
