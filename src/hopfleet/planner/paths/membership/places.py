@@ -29,7 +29,7 @@ class Part(Enum):
 
 
 # Probes: for each prefix, for each block, and at most for one prefix.
-EFFORT = {Part.OUTER: (2.5, 64, 8), Part.FORKS: (0, 0, 0), Part.INNER: (0.5, 32, 3)}
+EFFORT = {Part.OUTER: (1, 40, 6), Part.FORKS: (0, 0, 0), Part.INNER: (0.25, 6, 2)}
 # A probe on every step and branch leaves no doubt. That is worth twice a block's allowance, for a
 # tree that has no more than so many.
 MOST_STEPS, MOST_FORKS = 30, 3
@@ -248,7 +248,7 @@ class Panel:
         if not (each := self._each):
             return prefixes[:0], []
         spare = self._allowance.each  # of which inner routers get only what small blocks have more
-        most = max(each, spare - PREFIX_PROBES) if self._is_inner else 2 * spare
+        most = max(each, (spare - PREFIX_PROBES) * self._is_small) if self._is_inner else 2 * spare
         if len(self._steps) <= min(most, MOST_STEPS):
             steps, choice = list(self._steps.values()), self._tracer.random.choice
             rooms = [self._room(at) for at, _ in self._steps]
@@ -267,7 +267,9 @@ class Panel:
     def draw_uplinks(self, prefixes: Array) -> tuple[Array, list[Place]]:
         """More such rows. A gateway may choose its uplink by prefix, and no later hop show it."""
         random = np.random.default_rng(self._tracer.random.getrandbits(64))
-        each = UPLINK_PROBES * (self._each > 0) / self._tree.destination.prefixes
+        # What they show puts only their own vantages' paths right.
+        worth = len(self._vantages) / len(self._tracer.graph.vantages) * (self._each > 0)
+        each = UPLINK_PROBES * worth / self._tree.destination.prefixes
         shares = [min(each / len(self._uplinks), self._room(k.likely[0])) for k in self._uplinks]
         rows, columns = np.nonzero(random.random((len(prefixes), len(shares))) < shares)
         return prefixes[rows], [self._uplinks[n] for n in columns.tolist()]
@@ -289,6 +291,11 @@ class Panel:
         shares = self._shares(1).tolist() if self._places else []
         drawn = self._tracer.random.choices(self._places, shares, k=count) if any(shares) else []
         return list(dict.fromkeys(drawn))
+
+    @property
+    def _is_small(self) -> bool:
+        """Whether its whole class has so few steps that each prefix can be asked at all."""
+        return len((self._tree.base or self._tree).next) <= MOST_STEPS + len(self._vantages)
 
     @property
     def _covers_forks(self) -> bool:
