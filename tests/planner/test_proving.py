@@ -235,3 +235,15 @@ def test_a_silence_beside_a_router_that_loses_replies_is_asked_about_for_longer(
     asked = itertools.count()
     paths[0] = lambda: "a * c" if next(asked) < 20 else "a b c"
     assert not bench.see(1, 3, number=1)
+
+
+@pytest.mark.parametrize(
+    ("common", "expected"),
+    [("x y", True), ("x", False), ("x1 x2", False), ("x 2001:db8:1::2", False)],
+    ids=["two routers", "one", "two addresses of one", "an egress"],
+)
+def test_a_link_is_implied_by_another_way_into_its_router(common, expected):
+    proving, ways = Bench(lambda _: "").proving, itertools.product(("a", "b"), common.split())
+    rows = [*ways, ("a", "far"), ("2001:db8:1::2", "2001:db8:1::3")]
+    proving.follow([(address(near), address(far), 0, False) for near, far in rows])
+    assert proving.is_implied((address("b"), address("far"), 0), lambda k: k[:9]) == expected

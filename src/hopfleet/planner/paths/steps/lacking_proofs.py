@@ -23,6 +23,8 @@ from hopfleet.planner.paths.tracing.tracer import Tracer
 from hopfleet.planner.repeats import Sent, repeat, sent_in
 
 ROWS_AT_ONCE = 8_000  # and as many from before them; a shard that stalls misses its slots
+RIPE_S = 15.0  # in which a walk that has met a pair proves it, if it is going to
+IDLE_S = 20.0  # of replies; a router with less load holds no round up
 PAIRS_AT_ONCE = 400  # each has some 30 probes waiting
 
 
@@ -30,12 +32,14 @@ class LackingProofs:
     def __init__(self, tracer: Tracer, hops: pa.Table) -> None:
         self._tracer, self._prober, self._proving = tracer, tracer.prober, tracer.proving
         self._replies, self._unread = hops[:0], 0
-        self._lacking: dict[Pair, Sent] = {}  # with a probe that the far end has answered
+        self._read_at = self._prober.now
+        self._fresh: dict[Pair, Sent] = {}  # with a probe that the far end has answered
+        self._lacking: dict[Pair, Sent] = {}  # and those that are left until the round closes
         self._tried: set[Pair] = set()
         # Who has answered which probe, by vantage and hop: its last own one, and the next.
         self._exits = defaultdict[tuple[int, int], dict[Address, Sent]](dict)
         self._unasked: set[Pair] = set()  # whose flow has yet to meet the near end
-        self._reading = Group(tracer.tasks)
+        self._reading, self._proofs = Group(tracer.tasks), Group(tracer.tasks)
         self.read(hops)
 
     def read(self, hops: pa.Table) -> None:
@@ -44,20 +48,36 @@ class LackingProofs:
         replies = hops.filter(counts & (pc.field("step") != "prove"))
         self._replies = pa.concat_tables([self._replies, replies])
         self._unread += len(replies)
-        if self._unread >= ROWS_AT_ONCE:
+        if self._unread >= ROWS_AT_ONCE or self._prober.now > self._read_at + RIPE_S:
             self._start_reading()
+        if self._fresh and self._proofs.is_idle:
+            self._proofs.start(self._prove_ripe())
 
     async def send(self) -> None:
         """For all the results so far."""
         self._start_reading()
         await self._reading.finish()
-        lacking, self._lacking = self._lacking, {}
+        lacking, self._lacking, self._fresh = self._lacking | self._fresh, {}, {}
         exits = {k: v for k, v in self._lacking_exits().items() if self._is_open(k)}
         self._unasked.update(exits.keys() - lacking.keys())
-        lacking = exits | lacking
-        await self._tracer.tasks.each(
-            lacking.items(), self._prove, min(len(lacking), PAIRS_AT_ONCE)
-        )
+        await self._prove_all(exits | lacking)
+        await self._proofs.finish()
+
+    async def _prove_ripe(self) -> None:
+        """Beside the work, those that would be proved at the close in any case."""
+        due, until = dict[Pair, Sent](), self._prober.now - RIPE_S
+        for pair in [pair for pair, sent in self._fresh.items() if sent.time < until]:
+            sent = self._fresh.pop(pair)
+            if self._is_open(pair):
+                is_due = self._proving.has_way_in(pair[0]) and not self._is_implied(pair)
+                (due if is_due else self._lacking)[pair] = sent
+        await self._prove_all(due)
+
+    async def _prove_all(self, pairs: dict[Pair, Sent]) -> None:
+        await self._tracer.tasks.each(pairs.items(), self._prove, min(len(pairs), PAIRS_AT_ONCE))
+
+    def _is_implied(self, pair: Pair) -> bool:
+        return self._proving.is_implied(pair, lambda k: self._tracer.graph.interface(k).identity)
 
     def _lacking_exits(self) -> dict[Pair, Sent]:
         """All of a vantage's flows pass its own routers. So any reply from right behind those shows
@@ -73,7 +93,7 @@ class LackingProofs:
         return lacking
 
     def _start_reading(self) -> None:
-        replies = self._replies
+        replies, self._read_at = self._replies, self._prober.now
         starts = range(len(replies) - self._unread, len(replies), ROWS_AT_ONCE)
         windows = [replies[max(k - ROWS_AT_ONCE, 0) : k + ROWS_AT_ONCE] for k in starts]
         self._replies, self._unread = replies[-ROWS_AT_ONCE:], 0
@@ -103,7 +123,11 @@ class LackingProofs:
             if self._is_open(pair := (addresses[near], addresses[far], gap))
         }
         probes = sent_in(replies.take(np.fromiter(found.values(), int)))
-        self._lacking.update(zip(found, probes, strict=True))
+        for pair, sent in zip(found, probes, strict=True):
+            if pair in self._lacking:
+                self._lacking[pair] = sent  # the latest is the likeliest to hold
+            else:
+                self._fresh.setdefault(pair, sent)
         await self._prober.sleep(0)
 
     def _is_open(self, pair: Pair) -> bool:
@@ -111,7 +135,7 @@ class LackingProofs:
         return not (pair in proving.proven or pair in proving.doubted or pair in self._tried)
 
     async def _prove(self, case: tuple[Pair, Sent]) -> None:
-        """The hottest routers are spared the pairs that only name a proven link anew. Those stay
+        """Busy routers are spared the pairs that only name a proven link anew. Those stay
         unconfirmed."""
         (pair, sent), tracer = case, self._tracer
         near, far, _ = pair
@@ -122,7 +146,8 @@ class LackingProofs:
         is_endless = (at := tracer.graph.interfaces.get(near)) and at.node in tracer.endless
         if is_endless or not (sent.hop_limit == 2 or self._proving.has_way_in(near)):
             return
-        if self._proving.is_implied(pair) and not all(map(tracer.may_search, (near, far))):
+        is_busy = max(map(self._prober.load_s, (near, far))) > IDLE_S
+        if is_busy and self._is_implied(pair):
             return
         sent = sent._replace(purpose=Purpose.SAMPLE)
         ends = sent._replace(hop_limit=sent.hop_limit - 1, responder=near), sent

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter, OrderedDict, defaultdict
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Hashable, Iterable, Iterator, Sequence
 from copy import copy
 from dataclasses import dataclass, field, replace
 from functools import cache
@@ -307,9 +307,17 @@ class Proving:
         """Whether a proven link leads to it."""
         return address in self._nearest
 
-    def is_implied(self, pair: Pair) -> bool:
-        """Whether it is a proven link, it seems, by another way into its near router."""
-        return not self.proven.isdisjoint(self._twins(pair)) or self.links.imply(*pair[:2], True)
+    def is_implied(self, pair: Pair, router: Callable[[Address], Hashable]) -> bool:
+        """Whether it is a proven link, it seems, by another way into its near router. Both ways
+        must lead to two further routers, as one may show its addresses to several neighbours."""
+        (near, far, _), fars = pair, self.links.fars
+        if not self.proven.isdisjoint(self._twins(pair)):
+            return True
+        if self.links.is_shortcut(near, far):
+            return False
+        own = {each for each in fars.get(near, ()) if not self._is_egress(each)}
+        shared = (own & fars[other] for other in self.links.nears.get(far, ()))
+        return any(len({*map(router, each)}) > 1 for each in shared)
 
     def _twins(self, pair: Pair) -> list[Pair]:
         """The same link, by other ways into its near router."""
