@@ -1,14 +1,19 @@
 """A successor does not send again the repeats that its predecessor has saved."""
 
+from random import Random
+
 import pytest
 
 from hopfleet.core.findings import RECHECK, Purpose
 from hopfleet.core.probes import Method, Outcome, Result
 from hopfleet.evidence.outages import OUTAGE_S, REFUTING
+from hopfleet.planner.checks.explanations import Explanations
 from hopfleet.planner.checks.rechecks import Rechecks
 from hopfleet.planner.notebook import Notebook, gather
+from hopfleet.planner.paths.tracing.tracer import Tracer
 from tests.planner.test_proving import TARGET, Bench
 from tests.support.instant import InstantProber, address
+from tests.support.maps import Sketch
 
 
 def saved(*rows):
@@ -20,6 +25,12 @@ def saved(*rows):
         result.time = time
         notebook.hops.add(0, 0, Purpose.MAP, result, step)
     return gather([notebook.take()[0]])
+
+
+def recheck(prober, rows):
+    prober.now = OUTAGE_S + 1  # too late to seek another explanation
+    explanations = Explanations(Tracer(prober, Sketch(1, 1).job, Random(0)), 1)
+    prober.run(Rechecks(prober, explanations, rows, print).finish())
 
 
 def resumed(path, *names):
@@ -53,8 +64,7 @@ def test_repeats_that_were_not_all_alike_count_for_nothing(other):
 def test_a_silence_is_asked_about_again_unless_it_has_been_borne_out(repeats, is_sent):
     silences = [("span", 3, None, 1.0)] * 4
     prober = InstantProber(lambda *_: None)
-    rechecks = Rechecks(prober, saved(*silences, *((RECHECK, 3, *it) for it in repeats)), print)
-    prober.run(rechecks.finish())
+    recheck(prober, saved(*silences, *((RECHECK, 3, *it) for it in repeats)))
     assert bool(prober.sent) == is_sent
 
 
@@ -64,5 +74,5 @@ def test_a_reply_that_only_the_second_look_drew_is_asked_for_again(usual_hop, re
     replies = iter([{"outcome": Outcome.TIME_EXCEEDED, "responder": address("a")}])
     prober = InstantProber(lambda *_: next(replies, None))
     rows = saved(("span", usual_hop, "a", 0.0), *[("span", 3, None, 1.0)] * 4)
-    prober.run(Rechecks(prober, rows, print).finish())
+    recheck(prober, rows)
     assert sum(result.time >= 2 * OUTAGE_S for _, result in prober.sent) == repeats

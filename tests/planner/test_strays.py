@@ -7,6 +7,7 @@ from hopfleet.core.addresses import parse
 from hopfleet.core.findings import RECHECK
 from hopfleet.core.probes import Outcome
 from hopfleet.evidence.outages import OUTAGE_S, REFUTING
+from hopfleet.planner.checks.explanations import Explanations
 from hopfleet.planner.checks.strays import Strays
 from tests.planner.test_rare_ways import planted
 from tests.support.maps import Sketch, ip
@@ -47,8 +48,9 @@ def sent_after(vantage, hop, router, step, answer=None):
     tracer.proving.follow([(parse(ip(k)), parse(ip(k + 1)), 0, False) for k in PATH[:-1]])
     tracer.proving.follow([(parse(ip(4)), parse(ip(50)), 0, False)])
     prober._answer = answer or prober._answer
-    strays = Strays(tracer, prefixes=1)
+    strays = Strays(tracer, Explanations(tracer, 1), prefixes=1)
     for name, read in ("hops", strays.read), ("ends", strays.read_ends):
         read(pa.concat_tables(batch[name] for batch in sketch.batches() if name in batch))
     prober.run(strays.ask_again())
-    return [(flow.vantage, k.hop_limit, k.time >= OUTAGE_S) for flow, k in prober.sent]
+    sent = [(flow.vantage, k.hop_limit, k.time >= OUTAGE_S) for flow, k in prober.sent]
+    return [each for each in sent if each[2]]  # earlier ones only seek another explanation

@@ -54,17 +54,19 @@ async def repeat(prober: Prober, sent: Sent, footprint: Footprint, kin: Hashable
     return await prober.probe(sent.again(), sent.hop_limit, footprint, (RECHECK, kin), sent.wait_s)
 
 
-async def try_to_refute(prober: Prober, sent: Sent) -> None:
-    """Repeat it an outage later, until its router answers or the builder will set that aside."""
+async def try_to_refute(prober: Prober, sent: Sent) -> bool:
+    """Repeat it an outage later, until its router answers or the builder will set that aside.
+    Whether its router has answered."""
     sent = sent._replace(purpose=Purpose.SAMPLE)
     await prober.until(outages.due(sent.time))
     footprint, stray = [(sent.responder, 0.9)], (sent.responder, Outcome.TIME_EXCEEDED)
     for _ in range(outages.REFUTING):  # in turn, as a silence may be a drained bucket's
         result = await repeat(prober, sent, footprint, sent.prefix)
         if not result or (result.responder, result.outcome) == stray:
-            return
+            return bool(result)
         if result.responder:
             footprint = [(result.responder, 0.6), (sent.responder, 0.3)]
+    return False
 
 
 async def wavers(prober: Prober, sent: Sent, turns: int) -> bool:

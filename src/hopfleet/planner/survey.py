@@ -15,6 +15,7 @@ from hopfleet.core.job import Job
 from hopfleet.evidence.hops import Outdated
 from hopfleet.planner import constants
 from hopfleet.planner.blocks import blocks_of
+from hopfleet.planner.checks.explanations import Explanations
 from hopfleet.planner.checks.gaps import Gaps
 from hopfleet.planner.checks.ledger import Ledger, rows_of
 from hopfleet.planner.checks.rechecks import Rechecks
@@ -91,11 +92,14 @@ class Survey:
         saved = _without_outdated(saved, len(job.targets))
         tracer.proving.resume(saved["hops"])
         self._sample = Sample(tracer, job, prefixes, saved)
-        self._rechecks = Rechecks(prober, saved, self._outdate)
+        self._explanations = explanations = Explanations(tracer, len(job.targets))
+        explanations.read_ends(saved["ends"])
+        self._rechecks = Rechecks(prober, explanations, saved, self._outdate)
         self._gaps = Gaps(tracer, self._ledger, saved, self._mend)
         self._repairs = Repairs(self._mapper, job, self._ledger, self._sample, self._reopen)
         self._repairs.answers.read(hops := originals(saved["hops"]))
-        self._lacking, self._strays = LackingProofs(tracer, hops), Strays(tracer, len(job.targets))
+        self._lacking = LackingProofs(tracer, hops)
+        self._strays = Strays(tracer, explanations, len(job.targets))
         self._strays.read(saved["hops"])
         self._strays.read_ends(saved["ends"])
         self._neighbours = RefusedNeighbours(tracer, len(job.targets))
@@ -226,6 +230,7 @@ class Survey:
         if aliases := batch.get("aliases"):  # the keeper passes on only other shards'
             self.follow("aliases", [tuple(row.values()) for row in aliases.to_pylist()])
         if ends := batch.get("ends"):
+            self._explanations.read_ends(ends)
             self._strays.read_ends(ends)
             self._neighbours.read_ends(ends)
         if "hops" in batch:

@@ -18,12 +18,13 @@ from hopfleet.core.arrays import Array, hashed, to_numpy
 from hopfleet.core.bookings import NAMELESS
 from hopfleet.core.findings import RECHECK, Findings, Purpose
 from hopfleet.core.probes import Outcome, Result
-from hopfleet.core.tasks import Group
+from hopfleet.core.tasks import Future, Group
 from hopfleet.evidence import outages, rules
 from hopfleet.evidence.hops import flow_hashes
 from hopfleet.evidence.loops import SHORTEST_TURN
 from hopfleet.planner import constants
 from hopfleet.planner.checks.distances import SLOTS, Distances
+from hopfleet.planner.checks.explanations import Explanations
 from hopfleet.planner.probing import Prober
 from hopfleet.planner.repeats import (
     RARE_WAY_TURNS,
@@ -44,9 +45,13 @@ class Rechecks:
     """A *run* is one pair's unanswered probes, between which it drew no reply from as far."""
 
     def __init__(
-        self, prober: Prober, saved: Findings, outdate: Callable[[list[int], int], None]
+        self,
+        prober: Prober,
+        explanations: Explanations,
+        saved: Findings,
+        outdate: Callable[[list[int], int], None],
     ) -> None:
-        self._prober, self._outdate = prober, outdate
+        self._prober, self._explanations, self._outdate = prober, explanations, outdate
         self._noted: float = pc.max(saved["rechecked"]["time"]).as_py() or 0.0
         hops = saved["hops"].filter(pc.greater_equal(saved["hops"]["time"], self._noted))
         self._unread = originals(hops)
@@ -58,6 +63,8 @@ class Rechecks:
         self._stops: set[Hashable] = set()  # who has refused or looped a prefix in this trace
         self._checks, self._numbers = Group(prober.tasks), count()
         self._waiting: dict[int, float] = {}  # the time of each check's first probe
+        self._alarms: dict[int, Future[None]] = {}  # of those that sleep until they are due
+        self._is_closing = False
         self._outdated: dict[int, float] = {}  # by prefix, until when its results are
 
     def read(self, hops: pa.Table, until: float) -> None:
@@ -78,13 +85,14 @@ class Rechecks:
         hops, self._unread = hops[:ripe], hops[ripe:]
         pairs = to_numpy(hops["prefix"]).astype(np.int64) << 16 | to_numpy(hops["vantage"])
         is_target = to_numpy(pc.equal(hops["responder"], hops["target"]).fill_null(False))
-        passed = outages.got_through(to_numpy(hops["outcome"]), to_numpy(hops["code"]), is_target)
+        outcomes = to_numpy(hops["outcome"])
+        passed = outages.got_through(outcomes, to_numpy(hops["code"]), is_target)
         passed &= ~self._have_looped(hops)
         counts = ~to_numpy(pc.is_in(hops["step"], _EXEMPT))
         rows = np.flatnonzero(counts & np.isin(pairs, [*self._runs, *pairs[counts & ~passed]]))
 
         async def take(some: Array) -> None:
-            columns = sent_in(hops.take(some)), pairs[some].tolist(), passed[some]
+            columns = sent_in(hops.take(some)), pairs[some].tolist(), passed[some], outcomes[some]
             for each in zip(*columns, strict=True):
                 self._take(*each)
 
@@ -96,10 +104,13 @@ class Rechecks:
         self._note(min(until, self._prober.now, *firsts, *self._waiting.values()))
 
     async def finish(self) -> None:
-        """Wait until all the results so far have been asked about."""
-        began = self._prober.now
+        """Wait until all the results so far have been asked about, or explained."""
+        began, self._is_closing = self._prober.now, True
+        for alarm in self._alarms.values():
+            self._prober.tasks.resolve(alarm, None)
         await self._read(math.inf)
         await self._checks.finish()
+        self._is_closing = False
         self._note(began)
 
     def _have_looped(self, hops: pa.Table) -> Array:
@@ -115,7 +126,7 @@ class Rechecks:
             self._noted = time
             self._prober.note("rechecked", time)
 
-    def _take(self, sent: Sent, pair: int, has_passed: bool) -> None:
+    def _take(self, sent: Sent, pair: int, has_passed: bool, outcome: int) -> None:
         if self._is_outdated(sent):
             return
         if pair in self._runs and self._is_outdated(self._runs[pair][0]):
@@ -131,17 +142,23 @@ class Rechecks:
         stop = sent.prefix, sent.responder, self._outdated.get(sent.prefix)
         if not has_passed and stop not in self._stops:
             self._stops.add(stop)
-            self._start([sent], 1)
+            self._start([sent], 1, outcome)
 
     def _close(self, run: list[Sent]) -> None:
         """Fewer may be lost replies, and no step believes those."""
         if len(run) >= constants.STRIKES:
-            self._start(run, constants.STRIKES)
+            self._start(run, constants.STRIKES, Outcome.UNANSWERED)
 
-    def _start(self, probes: list[Sent], needed: int) -> None:
+    def _start(self, probes: list[Sent], needed: int, outcome: int) -> None:
         async def check() -> None:
-            await self._prober.until(outages.due(probes[0].time))
-            reply = await self._contradiction(probes, needed)
+            if not self._is_closing:
+                tasks, alarm = self._prober.tasks, self._alarms.setdefault(number, Future())
+                tasks.after(
+                    self._prober.until(outages.due(probes[0].time)), tasks.resolve, alarm, None
+                )
+                await alarm
+                del self._alarms[number]
+            reply = await self._contradiction(probes, needed, outcome)
             if reply and not self._is_outdated(probes[0]):
                 self._outdated[prefix] = math.inf
                 self._outdate([prefix], reply.id)
@@ -151,15 +168,17 @@ class Rechecks:
         self._waiting[number] = probes[0].time
         self._checks.start(check())
 
-    async def _contradiction(self, probes: list[Sent], needed: int) -> Result | None:
+    async def _contradiction(self, probes: list[Sent], needed: int, outcome: int) -> Result | None:
         """A reply, if so many of the probes now get through, and not by a per-packet branch."""
         firsts = {_name(each): each for each in reversed(probes)}
         times = Counter(firsts[_name(each)] for each in probes)
         asks = _nearest_first(times)
-        if not (replies := await self._replies(asks[: constants.PROBE_TRIES])):
+        if not (replies := await self._replies(asks[: constants.PROBE_TRIES], outcome)):
             return None
         if sum(times[each] for each in replies) < needed:
-            replies |= await self._replies(asks[constants.PROBE_TRIES : constants.MOST_TRIES])
+            replies |= await self._replies(
+                asks[constants.PROBE_TRIES : constants.MOST_TRIES], outcome
+            )
         if sum(times[each] for each in replies) < needed or self._is_outdated(probes[0]):
             return None
         sent, reply = next(iter(replies.items()))
@@ -172,8 +191,8 @@ class Rechecks:
                 break
         return reply
 
-    async def _replies(self, probes: list[Sent]) -> dict[Sent, Result]:
-        results = await self._prober.tasks.gather(map(self._reply, probes))
+    async def _replies(self, probes: list[Sent], outcome: int) -> dict[Sent, Result]:
+        results = await self._prober.tasks.gather(self._reply(k, outcome) for k in probes)
         return {sent: result for sent, result in zip(probes, results, strict=True) if result}
 
     def _was_borne_out(self, sent: Sent) -> bool:
@@ -182,7 +201,10 @@ class Rechecks:
         later = {each.responder for each in repeats if outages.has_lasted(sent.time, each.time)}
         return bool(later) and later <= {None, sent.responder}
 
-    async def _reply(self, sent: Sent) -> Result | None:
+    async def _reply(self, sent: Sent, outcome: int) -> Result | None:
+        would_hold_up = self._is_closing and self._prober.now < outages.due(sent.time)
+        if would_hold_up and await self._explanations.explain(sent, outcome):
+            return None
         await self._prober.until(outages.due(sent.time))
         if self._is_outdated(sent) or self._was_borne_out(sent):
             return None
@@ -199,7 +221,8 @@ class Rechecks:
             self._doubt(sent, result)
             return result
         # The map would show this refusal, which may be an outage's too.
-        self._take(sent._replace(responder=result.responder, time=result.time), 0, False)
+        refused = sent._replace(responder=result.responder, time=result.time)
+        self._take(refused, 0, False, result.outcome)
         return None
 
     def _doubt(self, sent: Sent, reply: Result) -> None:

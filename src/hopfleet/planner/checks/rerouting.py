@@ -129,8 +129,12 @@ class Rerouting:
         is_unheard = np.isin(
             rows["responder"], self._unheard(rows["responder"].tolist(), _last(rows))
         )
-        most = constants.SAMPLED_HEAT
-        cool = (row for row in order if is_unheard[row] or prober.heat(routers[row]) <= most)
+
+        def is_cool(router: Address) -> bool:
+            is_spent = self._tracer.is_hot(self._tracer.graph.interface(router))
+            return not is_spent and prober.heat(router) <= constants.SAMPLED_HEAT
+
+        cool = (row for row in order if is_unheard[row] or is_cool(routers[row]))
         drawn: Array = rows[list(islice(cool, count))]
         return drawn
 

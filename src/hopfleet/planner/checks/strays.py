@@ -5,7 +5,8 @@ from an address to which no link leads. Their probes are sent again, and the bui
 reply that is not repeated. Only saved rows are read, so a successor finds the same.
 """
 
-from functools import partial
+from collections import defaultdict
+from collections.abc import Hashable
 
 import numpy as np
 import pyarrow as pa
@@ -14,9 +15,11 @@ import pyarrow.compute as pc
 from hopfleet.core.arrays import Array, hashed, octets, to_numpy
 from hopfleet.core.findings import NO_PREFIX, RECHECK, Ending, Purpose
 from hopfleet.core.probes import MAX_HOP_LIMIT, Outcome
+from hopfleet.evidence import outages
 from hopfleet.evidence.loops import SHORTEST_TURN
 from hopfleet.planner import constants
 from hopfleet.planner.checks.distances import SLOTS, Distances
+from hopfleet.planner.checks.explanations import Explanations
 from hopfleet.planner.paths.tracing.tracer import Tracer
 from hopfleet.planner.repeats import Sent, sent_in, try_to_refute
 
@@ -25,8 +28,8 @@ _LOOKING_PAST_ENDS = pa.array(["census", RECHECK])
 
 
 class Strays:
-    def __init__(self, tracer: Tracer, prefixes: int) -> None:
-        self._tracer, self._prober = tracer, tracer.prober
+    def __init__(self, tracer: Tracer, explanations: Explanations, prefixes: int) -> None:
+        self._tracer, self._prober, self._explanations = tracer, tracer.prober, explanations
         self._distances, self._counts = Distances(SLOTS), np.zeros(SLOTS, np.uint8)
         self._suspects: list[pa.Table] = []
         self._tracers = np.zeros(prefixes, np.uint16)  # the vantage that found each end
@@ -60,13 +63,35 @@ class Strays:
         """About all the results so far."""
 
         async def among(rows: pa.Table) -> None:
-            probes.extend(sent_in(rows.filter(self._are_odd(rows))))
+            for sent in sent_in(rows.filter(self._are_odd(rows))):
+                assert sent.responder
+                if not explanations.is_in_loop(sent.prefix, sent.responder):
+                    # A vantage has one distance to a last hop, for all the prefixes that end there.
+                    is_end = explanations.is_last_hop(sent.prefix, sent.responder)
+                    place = sent.vantage, sent.hop_limit, sent.responder
+                    alike[place if is_end else sent].append(sent)
 
-        tasks, probes = self._tracer.tasks, list[Sent]()
-        suspects, self._suspects = self._suspects, []
+        tasks, explanations = self._tracer.tasks, self._explanations
+        alike, suspects, self._suspects = (
+            defaultdict[Hashable, list[Sent]](list),
+            self._suspects,
+            [],
+        )
         await tasks.gather(among(rows) for rows in suspects if rows)
-        ask = partial(try_to_refute, self._prober)
-        await tasks.each(probes, ask, min(len(probes), constants.MOST_WALKS))
+        await tasks.each(alike.values(), self._ask_all, min(len(alike), constants.MOST_WALKS))
+
+    async def _ask_all(self, alike: list[Sent]) -> None:
+        if not await self._ask(alike[0]):
+            await self._tracer.tasks.each(
+                alike[1:], self._ask, min(len(alike), constants.LARGE_BLOCK)
+            )
+
+    async def _ask(self, sent: Sent) -> bool:
+        """Whether it is borne out."""
+        would_hold_up = self._prober.now < outages.due(sent.time)
+        if would_hold_up and await self._explanations.explain(sent, Outcome.TIME_EXCEEDED):
+            return True
+        return await try_to_refute(self._prober, sent)
 
     def _are_odd(self, rows: pa.Table) -> Array:
         prefix, vantage, hop, slot = (
