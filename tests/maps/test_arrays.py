@@ -30,3 +30,11 @@ def test_searching(keys):
 def test_joining(keys):
     with ThreadPoolExecutor(2) as pool:
         assert (arrays.joined(np.split(keys, [0, 7, 7, 500]), pool) == keys).all()
+
+
+@pytest.mark.parametrize("dtype", [np.int32, np.int64, np.uint64])
+@pytest.mark.parametrize("count", [0, 1, 5_000])
+def test_among_agrees_with_numpy(dtype, count):
+    random = np.random.default_rng(count)
+    values, others = (random.integers(-3_000, 3_000, n).astype(dtype) for n in (9_000, count))
+    assert (arrays.among(values, others) == np.isin(values, others)).all()

@@ -7,7 +7,17 @@ import numpy as np
 import pyarrow as pa
 
 from hopfleet.builder.compact import AddressBook
-from hopfleet.core.arrays import NONE, Array, hashed, last_rows, octets, run_starts, to_numpy
+from hopfleet.core.arrays import (
+    NONE,
+    Array,
+    among,
+    find,
+    hashed,
+    last_rows,
+    octets,
+    run_starts,
+    to_numpy,
+)
 from hopfleet.core.findings import Ending, Findings
 from hopfleet.core.probes import Outcome
 from hopfleet.evidence import outages, rules
@@ -19,7 +29,7 @@ from hopfleet.mapfile import index as ix
 
 def verified_links(links: ix.Links, proofs: Array) -> ix.Links:
     """Paths are inferred along likely links too, but only those with their own proof are links."""
-    lacks_proof = (links.doubt == 0) & ~np.isin(link_key(links.near, links.far, links.gap), proofs)
+    lacks_proof = (links.doubt == 0) & ~among(link_key(links.near, links.far, links.gap), proofs)
     return replace(links, doubt=np.where(lacks_proof, np.uint8(ix.UNCONFIRMED), links.doubt))
 
 
@@ -32,17 +42,18 @@ class Turns:
         self._is_doubted = is_doubted
         prefix, ending = (to_numpy(found["ends"][name]) for name in ("prefix", "ending"))
         rows = last_rows(prefix.astype(np.int64))
+        # Both are sorted, so that a part of the results need not go through all prefixes.
         self._straight = prefix[rows][ending[rows] < Ending.LOOP]
         # The census's end has lasted, though its router may stand at an earlier hop too.
-        self._ends = ix.pair_key(prefix, book.ids(found["ends"]["last_hop"]))[rows]
+        self._ends = np.sort(ix.pair_key(prefix, book.ids(found["ends"]["last_hop"]))[rows])
         self._recurring = book.ids(found["stand_ins"]["shown"])
 
     def unproved(self, heard: Answers, prefix: Array, is_old: Array) -> Array:
         """The keys of the pairs whose proof rests on such replies."""
         back = _comebacks(heard)
         key = ix.pair_key(prefix[back], heard.responder[back])
-        stands = ~np.isin(prefix[back], self._straight) & np.isin(key, key[~is_old[back]])
-        stands |= np.isin(key, self._ends)
+        stands = (find(self._straight, prefix[back]) == NONE) & among(key, key[~is_old[back]])
+        stands |= find(self._ends, key) != NONE
         stands &= ~self._is_doubted.take(prefix[back], mode="clip")
         back = back[~stands & ~np.isin(heard.responder[back], self._recurring)]
         if not len(back):
@@ -50,7 +61,7 @@ class Turns:
         back = np.union1d(back, _in_later_turns(heard, prefix, back))
         rest = heard._replace(responder=heard.responder.copy())
         rest.responder[back] = NO_HOP
-        rows = np.flatnonzero(np.isin(heard.flow, heard.flow[back]))
+        rows = np.flatnonzero(among(heard.flow, heard.flow[back]))
         with_them, without = (proved(sight(each.take(rows))[0]) for each in (heard, rest))
         found: Array = np.setdiff1d(with_them, without)
         return np.setdiff1d(found, proved(sight(rest)[0])) if len(found) else found

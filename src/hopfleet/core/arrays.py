@@ -18,6 +18,7 @@ NONE = -1  # in any column of ids or row numbers
 GOLDEN = np.uint64(0x9E3779B97F4A7C15)  # Knuth's multiplicative hash
 _FEW, _MANY = 1_000, 1 << 21
 _PIECE = 1 << 18  # rows that one thread sorts, within its cache
+_SIEVE_BITS = 26
 _DRAWN = 64  # keys for each such piece, to cut them into even ranges
 
 T = TypeVar("T")
@@ -86,6 +87,17 @@ def find(keys: Array, wanted: Array) -> Array:
         return in_pieces(partial(find, keys), wanted)
     rows = np.minimum(search(keys, wanted), len(keys) - 1)
     return np.where(keys[rows] == wanted, rows, NONE)
+
+
+def among(values: Array, others: Array) -> Array:
+    """np.isin for whole numbers. That one hashes all of `others`, slowly and with the GIL held."""
+    bits = min(max(16 * len(others), 2).bit_length(), _SIEVE_BITS)
+    sieve, shift = np.zeros(1 << bits, bool), np.uint64(64 - bits)
+    sieve[(others.astype(np.uint64) * GOLDEN >> shift).view(np.int64)] = True
+    found: Array = sieve.take((values.astype(np.uint64) * GOLDEN >> shift).view(np.int64))
+    rows = np.flatnonzero(found)
+    found[rows] = find(np.sort(others), values[rows]) != NONE
+    return found
 
 
 def spans(starts: Array, stops: Array) -> tuple[Array, Array]:
