@@ -155,6 +155,11 @@ class Discovery:
             self._part = HELD_PART
         return max(self._most(flow) - 1, 1) if self._part == HELD_PART else 1
 
+    def take_timeout(self, request: Request) -> None:
+        """One that has waited long leaves its place at once."""
+        if request.slot + LATE_S <= self._now and hasattr(request, "lane"):
+            self._answered[request.lane] = None
+
     def take_silence(self, request: Request) -> None:
         """The time for a late error is over."""
         if not self._falls_short(request, last := self._last_before(request)):
@@ -200,9 +205,10 @@ class Discovery:
     def _plan_look(self, first: Request, sent: list[Request]) -> None:
         """For when a silence would leave its place. Thousands of lanes wait, each for seconds."""
         now, lane = self._now, first.lane
-        ends = [each.slot + LATE_S for each in sent if hasattr(each, "slot")]
-        wait_s = LIVE_LOOK_S if first.flow.prefix == NO_PREFIX else LOOK_S
-        at = min([now + wait_s, *(end if end > now else now + LIVE_LOOK_S for end in ends)])
+        at = now + (LIVE_LOOK_S if first.flow.prefix == NO_PREFIX else LOOK_S)
+        for each in sent:
+            if now < (end := getattr(each, "slot", math.inf) + LATE_S) < at:
+                at = end
         if at < self._look_at.get(lane, math.inf):
             self._look_at[lane] = at
             heappush(self._looks, (at, lane))

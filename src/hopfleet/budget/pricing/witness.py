@@ -78,6 +78,7 @@ class Witness:
         self._misses.take(request, result, router)
         if result.outcome is _SILENCE:
             self._unanswered[0][result.id] = request
+            self._discovery.take_timeout(request)
             # A late error takes as long to get here as this result did.
             due = now + DISCOVERY_S
             if request.wait_s:
