@@ -11,7 +11,7 @@ from hopfleet.control.hedging import first_answer
 from hopfleet.control.store import TIMEOUT_S, ControlStore, Prefix, Values, each_prefix
 from hopfleet.net import Client, Denied, Method, Network, Peer, Role, Server, Unavailable
 
-_WRITABLE = re.compile(r"role_lease/(holder|beat)/(keeper|shard)(-\d{1,3})?")
+_WRITABLE = re.compile(r"tenure/(holder|beat)/(keeper|shard)(-\d{1,3})?")
 _NOBODY = "no replica with the control store answered"
 
 _READY = Method("proxy.ready", type(None), type(None), callers={Role.WORKER})
