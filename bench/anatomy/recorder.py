@@ -210,6 +210,8 @@ class Recorder:
         def _(probe, *args, **options):
             request = probe(*args, **options)
             request.label, request.chain = self._label_here(), self._chain_here()
+            if request.label == "-":  # no function of the table led to it
+                request.label = f"({request.step})"
             request.began = self.world.now
             return request
 
