@@ -16,7 +16,7 @@ def links(graph, chain, start=None):
     return [graph.link(a, b, (None,) * (j - i - 1)) for (i, a), (j, b) in pairwise(hops)]
 
 
-def checked(inferred, true, other, vantages, heat=0.0):
+def checked(inferred, true, other, vantages, heat=0.0, held=0, refuted=0):
     """`other` is a way that other trees take. Returns the hops asked, and the reference path from
     "a"."""
     prober, tracer, tree = bench(lambda flow: f"v{flow.vantage} {true}", "z")
@@ -30,10 +30,11 @@ def checked(inferred, true, other, vantages, heat=0.0):
         tree.add(link, Evidence.BRIDGED)
     for link in links(graph, other):
         tracer.stretches.learn(link.arc, None, None)
-    for interface in graph.interfaces.values():
-        interface.node.price += heat
     prober.heat = lambda _: (heat / 30) ** 0.5
-    prober.run(check_steps(tracer, tree))
+    for interface in graph.interfaces.values():
+        interface.node.price = interface.node.search_price = 1 + heat
+        tracer.checked[interface.node], tracer.refuted[interface.node] = held + refuted, refuted
+    prober.run(check_steps(tracer, tree, prefixes=20))
     reference_path = list(tree.reference_path(graph.interface(address("a")).node))[:-1]
     names = [
         "* " * len(k.between) + k.links[0].far.address[8:].decode().strip() for k in reference_path
@@ -46,12 +47,16 @@ def test_a_step_that_many_vantages_share_is_checked_and_put_right():
 
 
 @pytest.mark.parametrize(
-    ("other", "vantages", "heat"),
-    [("a c z", 1, 1), ("a c z", VANTAGES, 30), ("a b z", 4, 0)],
-    ids=["few vantages", "hot routers", "the usual way"],
+    ("vantages", "heat", "held"),
+    [(1, 0, 0), (VANTAGES, 30, 0), (VANTAGES, 0, 5_000)],
+    ids=["few vantages", "hot routers", "other trees' checks have held"],
 )
-def test_a_step_that_is_not_worth_it_is_left_alone(other, vantages, heat):
-    assert checked("a b z", "a b z", other, vantages, heat) == ([], "b z")
+def test_a_step_that_is_not_worth_it_is_left_alone(vantages, heat, held):
+    assert checked("a b z", "a b z", "a c z", vantages, heat, held) == ([], "b z")
+
+
+def test_checks_go_on_at_a_router_where_they_have_put_steps_right():
+    assert checked("a b z", "a c z", "a c z", 1, held=100, refuted=30)[1] == "c z"
 
 
 def test_a_tail_does_not_leave_its_base_on_a_forecast():

@@ -1,9 +1,7 @@
 """Steps that one walk inferred, put to the test once it is known how many paths rest on them."""
 
 from contextlib import suppress
-from heapq import nlargest
 from itertools import islice
-from operator import itemgetter
 
 from hopfleet.planner import constants
 from hopfleet.planner.model.graph import Arc, Interface, Link, Node
@@ -15,43 +13,51 @@ from hopfleet.planner.probing import Flow, Unsent
 
 _STEP = "step"
 _LEADING_IN = 3  # steps toward a router that the prefix is known to avoid, one of which is false
-_PROBES = 16  # of a small block's allowance for each check, which may go astray or need a proof
+
+# How often a step is wrong, until checks at its router say more (journal/paths/checking-steps.md).
+# A gateway may choose its uplink by prefix, and no other vantage's flows would show that.
+BRIDGED, GUESSED, UPLINK = 0.002, 0.02, 0.5
+# Probes at idle routers that one prefix's paths are worth. So a point of accuracy may cost a large
+# round about a seventh more probes.
+PREFIX_WORTH = 300
 
 
-async def check_steps(tracer: Tracer, tree: Tree, prefixes: int = 0) -> None:
-    """A walk weighs a doubt for its own path alone, but later walks stop where they join it. And a
-    forecast is no guide to a class that was found by its differing. So as many more steps are
-    measured as its `prefixes` afford."""
+async def check_steps(tracer: Tracer, tree: Tree, prefixes: int = 1) -> None:
+    """A walk weighs a doubt for its own path alone, but later walks stop where they join it. So a
+    step is measured if the paths that it is likely to spoil are worth the next router's price.
+    That likelihood falls with each check that holds, so few classes check at any one router."""
     tree.refresh()
-    checks, known, rest = [], dict[Node, int](), []
+    checks, known = [], dict[Node, int]()
     avoided = {each.node for each in tree.avoided - tree.answered}
+    firsts = [arcs[0] for start in tree.ingresses if (arcs := tree.next.get(start.node))]
+    gateways = set() if tree.base else {arc.far for arc in firsts if not arc.between}
+    path_worth = PREFIX_WORTH * prefixes / len(tracer.graph.vantages)
     for near, (arc, *_) in tree.next.items():
         if not near.before or tree.is_measured(arc):
             continue
         if _has_rival(arc) or _is_common_silence(tracer, tree, arc):
             checks.append(_check_silence(tracer, tree, arc.links[0]))
         elif arc.far is not tracer.graph.end.node:
-            worth = tree.passing(near, known).bit_count() / arc.far.price / constants.CHECKED_FROM
-            if not tree.base and worth > 1 and worth * (1 - _chance(tracer, arc)) > 1:
-                checks.append(_check_step(tracer, tree, arc.links[0]))
-            elif tracer.is_hot(arc.links[0].far):
-                continue
-            elif avoided and any(
-                k.far in avoided for k in islice(tree.reference_path(near), _LEADING_IN)
+            usual = GUESSED if tree.is_guessed(arc) else BRIDGED
+            if near in gateways and arc.interfaces.isdisjoint(tree.answered):
+                usual = UPLINK
+            doubt = (tracer.refuted[near] + 0.5) / (tracer.checked[near] + 0.5 / usual)
+            worth = doubt * path_worth * tree.passing(near, known).bit_count()
+            if worth > arc.far.search_price or (
+                _is_suspect(tree, arc, avoided) and not tracer.is_hot(arc.links[0].far)
             ):
+                tracer.checked[near] += 1
                 checks.append(_check_step(tracer, tree, arc.links[0]))
-            elif tree.base and near in tree.base.outside and not tree.base.has(arc):
-                checks.append(_check_step(tracer, tree, arc.links[0]))  # it turns all passers off
-            else:
-                rest.append((worth * (1 + tree.is_guessed(arc)), arc.links[0]))
-    most = max(prefixes * tracer.allowance(tree.destination).each // _PROBES, prefixes)
-    afforded = nlargest(most, rest, key=itemgetter(0))
-    await tracer.tasks.gather(checks + [_check_step(tracer, tree, link) for _, link in afforded])
+    await tracer.tasks.gather(checks)
 
 
-def _chance(tracer: Tracer, arc: Arc) -> float:
-    """That another tree through its router takes it."""
-    return tracer.stretches.responder_estimate(arc.near, None, None).chances.get(arc, 0.0)
+def _is_suspect(tree: Tree, arc: Arc, avoided: set[Node]) -> bool:
+    """A forecast is no guide to a class that was found by its differing. And a tail's step from
+    before an ingress turns off all that pass."""
+    if tree.base and arc.near in tree.base.outside and not tree.base.has(arc):
+        return True
+    way = islice(tree.reference_path(arc.near), _LEADING_IN if avoided else 0)
+    return any(each.far in avoided for each in way)
 
 
 def _has_rival(arc: Arc) -> bool:
@@ -77,6 +83,14 @@ def _is_settled(tree: Tree, near: Interface) -> bool:
 
 
 async def _check_step(tracer: Tracer, tree: Tree, link: Link) -> None:
+    await _measure(tracer, tree, link)
+    tree.refresh()
+    taken = tree.next.get(link.near.node, [link.arc])[0]
+    if taken is not link.arc and taken not in link.arc.twins:
+        tracer.refuted[link.near.node] += 1
+
+
+async def _measure(tracer: Tracer, tree: Tree, link: Link) -> None:
     for _ in range(constants.FLOW_TRIES):  # a balancer may lead a flow past the router
         if _is_settled(tree, link.near):
             return

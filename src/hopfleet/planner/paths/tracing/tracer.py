@@ -1,5 +1,6 @@
 """What all of a shard's traces share: the graph, the price on heat, and the work already done."""
 
+from collections import Counter
 from collections.abc import Hashable, Iterable
 from copy import copy
 from enum import IntEnum
@@ -66,6 +67,8 @@ class Tracer:
         self.last_graph: LastGraph | None = None
         self.relinked: Future[None] = Future()  # most of its links have been proved anew
         self.searched: set[int] = set()  # the keys of searches that are done, or under way here
+        # Inferred steps from each router that have been put to the test, and those that failed it.
+        self.checked, self.refuted = Counter[Node](), Counter[Node]()
         self._stands_in: dict[Address | None, bool] = {}
         self.far_sighted: set[int] = set()  # vantages that have seen past their own routers
         self.gateways: dict[int, Result | None] = {}  # None for one that is silent
