@@ -56,6 +56,24 @@ def test_membership_need_not_wait_for_a_trees_last_walks():
     assert VANTAGES - 2 <= prober.run(ingresses_when_mostly_spanned()) < VANTAGES
 
 
+def test_a_trees_walks_do_not_take_turns_at_one_address():
+    prober, tracer, tree = bench(lambda flow: f"v{flow.vantage} a b c", "c")
+    prober.run(Spanning(tracer).span(tree, list(range(VANTAGES))))
+    own = {flow.vantage for flow, _ in prober.sent if flow.target == tracer.flows.address(0)}
+    assert len(tree.ingresses) == VANTAGES and 1 <= len(own) <= 4
+
+
+def test_a_filter_that_passes_only_the_target_ends_no_walk():
+    def way(flow):
+        is_passed = flow.target == tracer.flows.address(0)
+        return f"v{flow.vantage} a{flow.vantage} wall{flow.vantage}" + " b c" * is_passed
+
+    prober, tracer, tree = bench(way, "c")
+    prober.run(Spanning(tracer).span(tree, list(range(VANTAGES))))
+    ends = {[*tree.reference_path(start.node)][-1].near for start in tree.ingresses}
+    assert len(tree.ingresses) == VANTAGES and ends == {tree.goal.node}
+
+
 def test_a_vantage_that_meets_no_router_is_not_tried_again_and_again():
     prober, tracer, tree = bench(lambda flow: "a b c d" if flow.vantage else "", "d")
     spanning = Spanning(tracer)

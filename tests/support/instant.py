@@ -24,7 +24,7 @@ class InstantProber:
     def __init__(self, answer, vantages=1, heat=lambda _: 0.0):
         self.tasks, self.now, self.alive, self.heat = Tasks(), 0.0, range(vantages), heat
         self.sent, self.rows = [], defaultdict(list)
-        self.addresses = AddressIds()
+        self.addresses, self.blocklist = AddressIds(), ()
         self._answer, self._waiting = answer, []
 
     def intake(self, vantage):

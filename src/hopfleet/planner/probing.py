@@ -1,5 +1,6 @@
 """The seam between the planner and its shard: flows, footprints, and what each side offers."""
 
+import zlib
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from random import Random
@@ -204,6 +205,12 @@ class Flows:
         flow = self.draw(vantage, prefix, rank, roam=False)
         flow.number, flow.drawn = steady_flow(flow.target), None
         return flow
+
+    def lasting(self, vantage: int, prefix: int, rank: int, *, roam: bool) -> Flow:
+        """Like `steady`, but each vantage has its own."""
+        address = self.address(prefix)
+        own, draw = int.from_bytes(address[14:]), zlib.crc32(address, vantage)
+        return self.of_key(vantage, prefix, _key(own, self._free_bits[prefix] * roam, draw), rank)
 
     def draw(self, vantage: int, prefix: int, rank: int, *, roam: bool = True) -> Flow:
         """A new flow. To `roam` among the prefix's addresses also moves balancers that hash only

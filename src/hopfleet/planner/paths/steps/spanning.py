@@ -1,11 +1,9 @@
 """Reach a tree from every vantage."""
 
-import zlib
 from collections.abc import Callable
 from contextlib import suppress
 from copy import copy
 
-from hopfleet.core.probes import MAX_FLOW
 from hopfleet.core.tasks import Future, Group, Turnstile, Work
 from hopfleet.planner import constants
 from hopfleet.planner.forecasting.precedents import Precedents
@@ -17,6 +15,7 @@ from hopfleet.planner.paths.tracing.walk_plan import PlannedWalk, first_probe, p
 from hopfleet.planner.probing import Flow, Unsent
 
 PATIENCE_S = 4.0  # with a walk that others wait to join
+OWN_WALKS = 3  # beside a tree's first, to the target's own address; so many need not take turns
 
 
 class Spanning:
@@ -61,7 +60,8 @@ class Spanning:
                 self._precedents.match(tree)
             with suppress(Unsent):
                 first = asked.pop(vantage, None)
-                if not await self._reach(tree, first or self._first_flow(tree, vantage)):
+                first = first or self._first_flow(tree, vantage, joins=bool(tree.ingresses))
+                if not await self._reach(tree, first):
                     failed.append(vantage)
             walks.width = min(walks.width + 1, constants.MOST_WALKS)
             walks.leave()
@@ -100,7 +100,7 @@ class Spanning:
 
     async def _ask_first(self, tree: Tree, walk: PlannedWalk) -> Flow:
         await self._walks.enter(tree.destination.rank)
-        flow = self._first_flow(tree, walk.vantage)
+        flow = self._first_flow(tree, walk.vantage, joins=walk.joins)
         assert tree.last
         if (advice := first_probe(self._tracer, tree.last, walk, tree.destination.doubt)).hop:
             flow.recalled = True
@@ -110,14 +110,23 @@ class Spanning:
         self._walks.leave()
         return flow
 
-    def _first_flow(self, tree: Tree, vantage: int) -> Flow:
-        flow = self._tracer.flow(tree, vantage, roam=False, stage=Stage.SPAN)
-        flow.number = zlib.crc32(flow.target, vantage) & MAX_FLOW  # so that maps compare
-        return flow
+    def _first_flow(self, tree: Tree, vantage: int, *, joins: bool) -> Flow:
+        """Only a few probes toward one address may be unanswered, as its last hop may be holding
+        them. So a walk that should only join the tree has an address of its own in the prefix."""
+        tracer = self._tracer
+        roam = joins and tree.goal is not None and not tree.loops and vantage != tree.witness
+        roam &= (vantage + tree.prefix) % len(tracer.graph.vantages) >= OWN_WALKS
+        rank = tracer.rank(tree.destination, Stage.SPAN)
+        return tracer.flows.lasting(vantage, tree.prefix, rank, roam=roam)
 
     async def _reach(self, tree: Tree, first: Flow) -> bool:
         """False if it is worth one more try. Raises Unsent."""
         tracer, vantage = self._tracer, first.vantage
+        if first.target != tracer.flows.address(tree.prefix):
+            is_open = first.target not in tracer.prober.blocklist
+            if is_open and await self._walk(tree, first, must_join=True):
+                return True
+            first = self._first_flow(tree, vantage, joins=False)  # a filter may pass only that
         if await self._walk(tree, first):
             return True
         others = [
@@ -138,9 +147,12 @@ class Spanning:
         self.blind.add((tree.prefix, vantage))
         return True
 
-    async def _walk(self, tree: Tree, flow: Flow, *, insist: bool = False) -> bool:
+    async def _walk(
+        self, tree: Tree, flow: Flow, *, insist: bool = False, must_join: bool = False
+    ) -> bool:
         start = self._tracer.graph.vantages[flow.vantage]
-        if await Walk(self._tracer, tree, flow, "span").run(start, 0, insist=insist) is None:
+        walk = Walk(self._tracer, tree, flow, "span")
+        if await walk.run(start, 0, insist=insist, must_join=must_join) is None:
             return False
         tree.ingresses[start] = [(flow.vantage, 0)]
         tree.revisions += 1

@@ -33,14 +33,19 @@ class Walk:
         self._waited_for: set[Interface] = set()
         self._is_mending = False
 
-    async def run(self, start: Interface, hop: int, *, insist: bool = False) -> list[Link] | None:
+    async def run(
+        self, start: Interface, hop: int, *, insist: bool = False, must_join: bool = False
+    ) -> list[Link] | None:
         """Add the flow's way from `start` to the tree, and return the links that it measured.
 
         None if it cannot be told. With `insist`, any way will do for a flow that takes several.
+        If it `must_join`, it may not give the tree a new end.
         """
         self._reading.update()
         for _ in range(constants.PASSES):
             if (legs := await self._place_silences(start, hop)) is None:
+                return None
+            if must_join and legs and self._is_new_end(legs[-1]):
                 return None
             unproven = [leg for leg in legs if leg.proof and not await leg.proof]
             is_heard = not legs or await self._holds(legs[-1])
@@ -73,6 +78,11 @@ class Walk:
             yield arc or len(leg.between) + 1
         if self._step == "span":
             yield from self._tree.reference_path(legs[-1].far.node)
+
+    def _is_new_end(self, last: _Leg) -> bool:
+        tree, node = self._tree, last.near.node
+        is_known = tree.ends_at(node) or (tree.goal is not None and node is tree.goal.node)
+        return last.far is self._graph.end and not is_known
 
     async def _holds(self, last: _Leg) -> bool:
         if last.far is not self._graph.end or last.hop is None:
