@@ -1,46 +1,16 @@
 """Which kind of account each claim waited at, and for how long."""
 
-import linecache
-import sys
 from collections import Counter, defaultdict
 
 from hopfleet.budget import calendar
-from hopfleet.budget._calendar import Account, Stream
+from hopfleet.budget.keeper.queues import kind_of
 from hopfleet.budget.pricing.discovery import Discovery
-from hopfleet.budget.routers import Router
-
-STREAMS = "like", "guess", "origin", "place", "step", "fleet"
-
-
-class Named(Account):
-    """Goes by the name that it was first given in the code."""
-
-    def __init__(self):
-        frame = sys._getframe(1)
-        self.kind = linecache.getline(frame.f_code.co_filename, frame.f_lineno).split()[0][:20]
-
-
-def kind_of(account):
-    if isinstance(account, Stream):
-        return STREAMS[account.level] + " stream"
-    if not isinstance(account, Router):
-        return getattr(account, "kind", type(account).__name__)
-    if account.is_shadow:
-        return "trial" if account.is_trial else "shadow"
-    if len(account.identity) < 16:
-        return "newcomers"
-    if account.rate < account.pace.budget.rate:
-        return "learned limit"
-    return "slow start" if account.allowance_s > account.slot_s else "own slots"
 
 
 class Queues:
     def __init__(self):
         self.waited = Counter()  # by kind, over all claims
         self._claims = defaultdict(Counter)  # by shard and id
-        for name, module in list(sys.modules.items()):
-            if name.startswith("hopfleet.budget.") and "._" not in name:
-                module.Account = Named
         self._held_at = {}
         holds = Discovery.holds
         Discovery.holds = lambda *args: self._hold(holds, *args)

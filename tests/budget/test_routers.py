@@ -32,6 +32,34 @@ def test_pieces_that_different_vantages_see_divide_the_share(routers):
     assert [rate_of(routers[it].router) for it in (HUB, PIECE)] == pytest.approx([5 + 10, 5 + 5])
 
 
+@pytest.mark.parametrize(("is_elusive", "first", "most"), [(False, 15, 30), (True, 5, 20)])
+def test_a_cool_router_earns_what_would_fit_beside_its_other_pieces(
+    routers, is_elusive, first, most
+):
+    routers.credit({HUB: 100_000})
+    routers.admit({PIECE: Standing(is_located=True, is_elusive=is_elusive)})
+    assert rate_of(piece := routers[PIECE].router) == pytest.approx(first)
+    routers.credit({PIECE: 1_000})
+    assert rate_of(piece) == pytest.approx(most)
+
+
+@pytest.mark.parametrize(("is_elusive", "rate"), [(False, 50), (True, 20)])
+def test_the_longest_queue_gets_the_full_share_once_its_router_is_explored(
+    routers, is_elusive, rate
+):
+    routers.admit({HUB: Standing(is_located=True, is_elusive=is_elusive)})
+    routers[HUB].router.queued = 20_000
+    routers.credit({HUB: 300})
+    assert rate_of(routers[HUB].router) == pytest.approx(rate)
+
+
+def test_those_in_one_place_share_unless_their_alias_signals_differ(routers):
+    kinds = {HUB: 1, PIECE: 1, ALIAS: 2}
+    routers.admit({each: Standing(vicinity=HUB, kind=kind) for each, kind in kinds.items()})
+    hub, piece, other = (routers[each].router.vicinity for each in kinds)
+    assert hub is piece is not other
+
+
 def test_the_last_rounds_routers_may_have_become_one(routers):
     routers.identify({ALIAS: HUB})
     routers.remember({HUB: 1_000, PIECE: 1}, aliases={HUB: HUB, ALIAS: HUB})

@@ -17,13 +17,14 @@ from numpy.typing import NDArray
 from hopfleet.aliases import traits
 from hopfleet.aliases.identities import Identities
 from hopfleet.aliases.positions import Columns, Position, Positions
+from hopfleet.aliases.signals import kind
 from hopfleet.aliases.steps import Steps
 from hopfleet.aliases.vicinities import Vicinities
 from hopfleet.core.addresses import BLOCK_BYTES, Address, is_identity
 from hopfleet.core.bookings import ECHOED
 
-# An identity is looked at whenever its replies have tripled, or grown by so many.
-LONGEST_STEP = 256
+# An identity is looked at whenever its replies have tripled, or grown by so many and by this part.
+LONG_STEP, LEAST_GROWTH = 256, 0.25
 LOOKS_PER_CALL = 600
 CANDIDATES = 6  # of each kind, in one look
 
@@ -47,6 +48,8 @@ class Standing(NamedTuple):
     is_adrift: bool = False  # a last hop without Echoes, whose place depends on the way there
     vicinity: Address | None = None  # see `aliases.vicinities`
     beside: tuple[Address, ...] = ()  # listed routers that only links tell from it
+    is_elusive: bool = True  # it ignores Echoes or may be egresses, so its router's rest may escape
+    kind: int = 0  # of alias signals; those in one place that give other kinds are other routers
 
 
 class Hosts:
@@ -67,9 +70,10 @@ class Hosts:
         self._columns: dict[Address, int] = {}
         self._addresses: list[Address] = []
         self._listed, self._tight_listed = array("q"), array("q")  # columns
-        # By column: its replies, those at which it is due, its identity's at the last look, and
-        # the hop limits that its errors start with.
-        self._counts = np.zeros((4, 0), np.int64)
+        # By column: its replies; those still to come before its identity is due; its identity's at
+        # the last look; the hop limits that its errors start with; and how far off the column lies
+        # that counts down for its identity.
+        self._counts = np.zeros((5, 0), np.int64)
         self._due: dict[Address, None] = {}
 
     def hear(self, answers: NDArray[np.void]) -> None:
@@ -86,10 +90,12 @@ class Hosts:
         if len(self._addresses) > self._counts.shape[1]:
             self._counts = np.pad(self._counts, ((0, 0), (0, len(self._addresses))))
         columns = np.fromiter(map(self._columns.__getitem__, addresses), np.intp)
-        replies, due_at, *_ = self._counts
+        replies, left, _, _, to_head = self._counts
         is_error, is_timed = answers["id"] != ECHOED, answers["reply_hop_limit"] > 0
         np.add.at(replies, columns[is_error], 1)
-        due = columns[replies[columns] >= due_at[columns]].tolist()
+        heads = columns + to_head[columns]
+        np.subtract.at(left, heads[is_error], 1)
+        due = columns[left[heads] <= 0].tolist()
         timed = columns[is_timed], answers[is_timed]
         due += self._positions.record(*timed, np.array(self._tight_listed))
         due += self._steps.record(columns[hops := is_error & is_timed], answers["flow_hop"][hops])
@@ -128,7 +134,14 @@ class Hosts:
             host, standings[identity] = self._judge(identity, columns, position)
             if host and host != self._hosts.get(identity):
                 changed[identity] = self._hosts[identity] = host
-            elif not host and identity in self._hosts and replies >= LOCATED_REPLIES:
+            elif (
+                not host
+                and (former := self._hosts.get(identity))
+                and (
+                    replies >= LOCATED_REPLIES
+                    or identities.are_apart(identity, identities.name_of(former))
+                )
+            ):
                 changed[identity] = None
                 self._due[self._hosts.pop(identity)] = None  # which it may merely have outgrown
             # Only its head can take a family to another, and that may be seldom asked.
@@ -138,12 +151,12 @@ class Hosts:
 
     def _weigh(self, identity: Address) -> list[int]:
         """Set its next look, and return its columns, the busiest first."""
-        replies, due_at, weights, _ = self._counts
+        replies, left, weights, _, to_head = self._counts
         columns = sorted(self._columns_of(identity), key=replies.item, reverse=True)
         total = sum(map(replies.item, columns))
+        step = min(2 * total, max(LONG_STEP, int(LEAST_GROWTH * total))) + 1
         for column in columns:
-            due_at[column] = replies[column] + min(2 * total, LONGEST_STEP) // len(columns) + 1
-            weights[column] = total
+            left[column], weights[column], to_head[column] = step, total, columns[0] - column
         return columns
 
     def _judge(
@@ -151,7 +164,7 @@ class Hosts:
     ) -> tuple[Address | None, Standing]:
         identities, weight = self._identities, self._weight(identity)
         host, is_alone, is_lodger = None, True, False
-        is_explored = self._is_explored(identity)
+        is_explored, is_egress = self._is_explored(identity), identities.may_be_egresses(identity)
         # Failing a busier host, it stays in its family, or takes that to a listed router.
         heads = {self._hosts_of(each)[-1] for each in identities.members(identity)}
         outgrown, listed = list[Address](), list[Address]()
@@ -162,9 +175,9 @@ class Hosts:
             is_alone = False
             if identity in self._hosts_of(other):  # or its family would never join another
                 continue
-            egresses = sum(map(identities.may_be_egresses, (identity, other)))
+            egresses = is_egress + identities.may_be_egresses(other)
             # Not every egress shows as one. But two busy routers must not share on less evidence.
-            is_likely = weight < BUSY_REPLIES or identities.give_signals(identity, other)
+            is_likely = weight < BUSY_REPLIES or all(map(identities.signals_of, (identity, other)))
             is_kindred = is_alike or egresses + (position.is_echoed and is_likely) >= 2
             if position.is_echoed and not is_kindred:
                 is_kindred = self._may_balance_by_source(identity, other)
@@ -194,11 +207,20 @@ class Hosts:
         is_located = position.is_comparable or weight * (1 + leads_on) >= LOCATED_REPLIES
         is_settled = is_whole or (is_alone and (position.is_echoed or is_placed))
         is_adrift = not position.is_echoed and self._is_dead_end(columns)
-        is_mute_egress = not position.is_echoed and identities.may_be_egresses(identity)
+        is_mute_egress = is_egress and not position.is_echoed
         first = self._vicinities.place(columns, position, near, is_mute_egress)
-        kind = is_whole, is_lodger, is_adrift, self._addresses[first]
-        beside = () if is_whole else self._listed_beside(identity, position)
-        return host, Standing(position.seen_by, is_located, is_settled, *kind, beside)
+        return host, Standing(
+            position.seen_by,
+            is_located,
+            is_settled,
+            is_whole,
+            is_lodger,
+            is_adrift,
+            vicinity=self._addresses[first],
+            beside=() if is_whole else self._listed_beside(identity, position),
+            is_elusive=is_egress or not position.is_echoed,
+            kind=kind(identities.signals_of(identity)),
+        )
 
     def _listed_beside(self, identity: Address, position: Position) -> tuple[Address, ...]:
         """Without Echoes, most addresses seem to lie beside some router. Only tight ones count."""

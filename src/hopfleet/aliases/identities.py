@@ -205,8 +205,8 @@ class Identities:
         one, other = self._group(a), self._group(b)
         return not (one.traits & other.traits & PROBED and differ(one.signals, other.signals))
 
-    def give_signals(self, *addresses: Address) -> bool:
-        return all(self._group(address).signals for address in addresses)
+    def signals_of(self, address: Address) -> int:
+        return self._group(address).signals
 
     def are_close(self, a: Address, b: Address) -> bool:
         """Whether the two identities, or their neighbours, have an address block in common."""

@@ -15,6 +15,11 @@ def contradict(a: int, b: int) -> bool:
     return {a & (_COUNTER | _RANDOM), b & (_COUNTER | _RANDOM)} == {_COUNTER, _RANDOM}
 
 
+def kind(signals: int) -> int:
+    """The same for all addresses of one router, whichever source its errors have."""
+    return signals | _SOURCES * bool(signals & _SOURCES)
+
+
 def differ(a: int, b: int) -> bool:
     """Whether one gives a kind of signal that the other does not."""
-    return a & ~_SOURCES != b & ~_SOURCES or bool(a & _SOURCES) != bool(b & _SOURCES)
+    return kind(a) != kind(b)

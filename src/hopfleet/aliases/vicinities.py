@@ -23,7 +23,7 @@ class Vicinities:
         """The address that names an identity's vicinity. `near` is from `Positions.near`."""
         for column in columns:
             self._follows.pop(column, None)
-        there, is_sure = self._there(position, near[~np.isin(near, columns)])
+        there, is_sure = self._there(position, near[(near[:, None] != columns).all(axis=1)])
         if not there and is_mute_egress:
             there = self._beside_egress(columns)
         first = min([*columns, *map(self._first, there)])

@@ -448,7 +448,8 @@ TYPE(Account, account_free, account_methods, NUMBER(Timeline, opens_at), NUMBER(
      FLAG(Account, frail), FLAG(Account, is_trial), OBJECT(Account, head), OBJECT(Account, vicinity),
      FLAG(Account, is_unsettled), FLAG(Account, is_adrift),
      FLAG(Account, is_placed), FLAG(Account, is_shadow));
-TYPE(Stream, timeline_free, NULL, {"waiting", T_INT, offsetof(Timeline, waiting), READONLY},
+TYPE(Stream, timeline_free, NULL, NUMBER(Timeline, taken_s),
+     {"waiting", T_INT, offsetof(Timeline, waiting), READONLY},
      {"level", T_UBYTE, offsetof(Stream, level), READONLY});
 TYPE(Interface, interface_free, NULL, OBJECT(Interface, address), OBJECT(Interface, router),
      NUMBER(Interface, replies), NUMBER(Interface, queued));

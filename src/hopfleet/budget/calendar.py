@@ -40,6 +40,14 @@ REMEMBERED_RESULTS = 100  # by a stream at its first rate, at least
 MOST_UNHEARD_TIGHTNESS = 2.5
 
 
+class HopLimit(Account):
+    __slots__ = ()
+
+
+class AliasGate(Account):
+    __slots__ = ()
+
+
 class _Shard(Client):
     __slots__ = ("epoch", "heard_at", "last", "serial")
     last: Slots
@@ -55,13 +63,13 @@ class Calendar:
         self.routers = Routers(job, now)
         self._epoch, self._is_open = epoch, False
         self._shards: dict[int, _Shard] = {}
-        self._aliasing, self._paced_for = Account(), -1.0
+        self._aliasing, self._paced_for = AliasGate(), -1.0
         self._served_at, self._was_busy = 0.0, False
         self._remembered = 0
         self._scheduler = scheduler = Scheduler()
         self.learner = Learner(self.routers, len(job.vantages), scheduler.replies_of)
         scheduler.interfaces, scheduler.inlets = self.routers, self.learner.policers.inlets
-        scheduler.hops, scheduler.detour = [Account() for _ in range(256)], Account()
+        scheduler.hops, scheduler.detour = [HopLimit() for _ in range(256)], HopLimit()
         scheduler.gates, scheduler.window_s = self._gates, WINDOW_S
         scheduler.to_serve, scheduler.to_review, scheduler.watched = [], [], []
         self._pace_scheduler(job)
@@ -149,8 +157,10 @@ class Calendar:
             for account in scheduler.hops:
                 account.slot_s = slot_s * min(INTERFACES_PER_RATE / known, 1)
             # Most last hops of a large network have had no Echo yet, and there it guards nothing.
-            scheduler.hops[0].slot_s *= min(INTERFACES_PER_RATE / known, 1)
+            # Nor does a router's part of all addresses stay as large.
             self._aliasing.slot_s = slot_s * ALIAS_INTERFACES / known / ALIAS_RATES
+            for account in scheduler.hops[0], self._aliasing:
+                account.slot_s *= min(INTERFACES_PER_RATE / known, 1)
 
     def _pace_scheduler(self, job: Job) -> None:
         usual = self.routers.usual
@@ -169,16 +179,16 @@ class Calendar:
         return self.routers[address].router
 
     def _gates(self, router: Router, vantage: int, flags: int) -> list[Account]:
-        gates = [self._aliasing] if flags & ALIAS else []
+        gates: list[Account] = [self._aliasing] if flags & ALIAS else []
         if flags & ECHO:
             whole = router.whole
-            echoes = whole.gates.get(None) or whole.gates.setdefault(None, Account())
+            echoes = whole.gates.get(None) or whole.gates.setdefault(None, AliasGate())
             part = min(ECHO_PART * (len(whole.addresses) + len(whole.hosted)), MOST_ECHO_PART)
             echoes.slot_s = max(whole.pace.slot_s, router.pace.slot_s) / (1 if whole.name else part)
             gates.append(echoes)
             # Elsewhere no router can have so many of the addresses that alias probes go to.
             if (block := getattr(router, "block", None)) and self.routers.is_most(block.identity):
-                gates.append(block.gates.get(None) or block.gates.setdefault(None, Account()))
+                gates.append(block.gates.get(None) or block.gates.setdefault(None, AliasGate()))
                 gates[-1].slot_s = block.slot_s * BESIDE_PART
         if flags & ECHO and flags & ALIAS:
             return gates

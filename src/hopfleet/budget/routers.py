@@ -11,7 +11,7 @@ from collections.abc import Callable, Hashable, Iterable, Mapping
 from dataclasses import dataclass
 from operator import attrgetter
 
-from hopfleet.aliases.hosts import LOCATED_REPLIES, Standing
+from hopfleet.aliases.hosts import EXPLORED_REPLIES, LOCATED_REPLIES, Standing
 from hopfleet.budget._calendar import Account, Interface
 from hopfleet.budget.limits import Limits
 from hopfleet.budget.pace import BESIDE_PART, Pace, least, pace, usual_pace
@@ -26,6 +26,9 @@ BLOCK_ADDRESSES = 400
 # that the round needs, so that a router's pieces together get little more than the whole would.
 FIRST_PART, SEEN_PART = 0.1, 0.2  # the second is the most that it gets for the vantages that see it
 HOT_PART, SHORTEST_S = 0.25, 60.0  # a share is needed for this part of the hottest router's load
+# Its own replies earn it a share for every so many. But that ends where the pieces that its family
+# and vicinity may lack would still fit one budget: three in all, or five if it is elusive.
+EARNING_REPLIES, EARNED_PART, ELUSIVE_PART = 250, 0.6, 0.4
 # More than so many in one place, with nothing else in common, are a site with several routers.
 ALIAS_CANDIDATES_PER_SHARE = 48
 # A vicinity gets a share for every so many replies, so its time grows only with their logarithm.
@@ -108,6 +111,10 @@ class Family(Account):
     size: int
 
 
+class Vicinity(Account):
+    __slots__ = ()
+
+
 class Routers(dict[Address, Interface]):
     """By interface. An unknown one becomes a router of its own."""
 
@@ -118,7 +125,7 @@ class Routers(dict[Address, Interface]):
         self.is_wary = self.doubts_inventory = False
         self._hottest: Router | None = None
         self._blocks: dict[bytes, Interface] = {}
-        self._vicinities: defaultdict[tuple[Address, float], Account] = defaultdict(Account)
+        self._vicinities: defaultdict[tuple[Hashable, float], Vicinity] = defaultdict(Vicinity)
         self._block_sizes: Counter[bytes] = Counter()
         self._hosts: dict[Address, Address | None] = {}
         self.moved: dict[Address, Address] = {}  # for the shards: interfaces' new identities
@@ -318,13 +325,8 @@ class Routers(dict[Address, Interface]):
             router.slot_s /= min(WARY_PART + router.pushed / PUSHED_REPLIES, 1)
 
     def _allow(self, router: Router) -> None:
-        expected = min(router.queued, router.remembered) * router.is_located
-        load_s = (router.replies + expected) * self.usual.slot_s
-        needed = load_s / (HOT_PART * max(self.hottest_s, SHORTEST_S))
-        seen_by = 1 if router.remembered >= LOCATED_REPLIES else router.standing.seen_by
-        part = min(FIRST_PART + min(seen_by, SEEN_PART) + needed, 1)
         is_whole = router.name or router.standing.is_whole
-        router.allowance_s = 0.0 if is_whole else self.usual.slot_s / part
+        router.allowance_s = 0.0 if is_whole else self.usual.slot_s / self._part_for(router)
         router.is_unsettled = not (router.name or router.standing.is_settled)
         router.is_adrift = router.is_unsettled and router.standing.is_adrift
         name, beside = router.standing.vicinity, list(router.standing.beside)
@@ -338,9 +340,22 @@ class Routers(dict[Address, Interface]):
             name = tightest  # one account for all that may be it, wherever else they seem to lie
         _leave_vicinity(router)
         if name and not is_whole:
-            self._enter_vicinity(router, name, max(first_s, self.usual.slot_s))
+            kind = 0 if listed else router.standing.kind
+            self._enter_vicinity(router, (name, kind), max(first_s, self.usual.slot_s))
 
-    def _enter_vicinity(self, router: Router, name: bytes, first_s: float) -> None:
+    def _part_for(self, router: Router) -> float:
+        """Of its share, while it may be only a piece."""
+        standing = router.standing
+        is_explored = router.replies >= EXPLORED_REPLIES and not standing.is_elusive
+        expected = router.queued if is_explored else min(router.queued, router.remembered)
+        load_s = (router.replies + expected * router.is_located) * self.usual.slot_s
+        needed = load_s / (HOT_PART * max(self.hottest_s, SHORTEST_S))
+        is_known = router.remembered >= LOCATED_REPLIES or not standing.is_elusive
+        first = FIRST_PART + (SEEN_PART if is_known else min(standing.seen_by, SEEN_PART))
+        most = ELUSIVE_PART if standing.is_elusive else EARNED_PART
+        return min(max(first + needed, min(first + router.replies / EARNING_REPLIES, most)), 1)
+
+    def _enter_vicinity(self, router: Router, name: Hashable, first_s: float) -> None:
         vicinity = router.vicinity = self._vicinities[name, first_s]
         vicinity.replies += router.replies
         shares = (vicinity.replies + 1) / VICINITY_REPLIES

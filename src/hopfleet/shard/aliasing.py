@@ -22,8 +22,7 @@ ANSWERING = 0.2  # of the routers send a Port Unreachable
 LISTED_LOCATED = 4  # addresses of a listed router, by which those that it lacks are recognised
 POLL_S = 1.0  # for a landmark that is away
 MOST_ECHOES = 4096  # from landmarks, at once
-# Those go before all other Echoes. Counters are read last, since no trace waits for them.
-LANDMARK_RANK, COUNTER_RANK = -32, 1 << 30
+LANDMARK_RANK = -32  # before all other Echoes
 
 
 class Aliasing:
@@ -101,11 +100,10 @@ class Aliasing:
     async def ask(
         self, method: Method, address: Address, vantage: int, hop_limit: int
     ) -> Result | None:
-        """The hottest go first, and errors ahead of the plan's: aliases make those safe."""
+        """The hottest go first, and ahead of the plan's probes, which wait for what they show."""
         if method is Method.UDP:
             await self._prober.sleep(self._random.random() * SPREAD_S)
         rank = -round(10 * self._load_s(address)).bit_length() - 1
-        rank += COUNTER_RANK * (method in (Method.TOO_BIG, Method.BIG_ECHO))
         return await self._probe(method, address, vantage, hop_limit, rank)
 
     async def _probe(

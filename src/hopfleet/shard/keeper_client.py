@@ -86,6 +86,8 @@ class KeeperClient:
             for limit in advice.limits:
                 prober.note("limits", *limit)
             self.loads = self.loads if advice.loads is None else advice.loads
+            for kind, seconds in advice.waited_s.items():
+                self.counters[f"waited_s_at_{kind}"] = seconds
         for news in advice.news:
             self._plan.follow(news.table, rows := read_rows(news.rows))
             self._count_lag(news, len(rows))

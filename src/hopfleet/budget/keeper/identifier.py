@@ -76,7 +76,9 @@ class Identifier:
     def weigh(self, evidence: Evidence) -> Verdict:
         identities, effort = self._identities, evidence.effort
         for item in evidence.news:
-            _weigh(identities, item.table, read_rows(item.rows))
+            _weigh(identities, item.table, rows := read_rows(item.rows))
+            if item.table == "aliases":  # signals may part it from its host
+                self._hosts.revisit(address for address, *_ in rows)
         if evidence.answers:
             self._hosts.hear(_from_routers(evidence.answers))
         if self._is_current:

@@ -147,6 +147,7 @@ class Keeper:
             sightings=sightings,
             hosts=[] if report.shard else self._hosts[had.hosts :],
             loads=None if report.shard else self._meter.hottest(now),
+            waited_s={} if report.shard else dict(self._meter.waited_s),
             troubles=self.calendar.learner.policers.troubles,
             intakes=self.calendar.learner.policers.rates,
             current=cursor == len(self._history) + len(self._news)

@@ -2,9 +2,11 @@
 
 import heapq
 import math
+from collections import Counter
 from collections.abc import Iterable
 
 from hopfleet.budget.calendar import Calendar
+from hopfleet.budget.keeper.queues import kind_of
 from hopfleet.budget.routers import Router
 from hopfleet.core import addresses
 from hopfleet.core.findings import LimitKind as Kind
@@ -19,6 +21,8 @@ ROUTERS_PER_S = 5_000  # that are searched; a large network has a longer window
 class Meter:
     def __init__(self, calendar: Calendar, now: float) -> None:
         self._routers, self._learner = calendar.routers, calendar.learner
+        self._queues = calendar.queues
+        self.waited_s: Counter[str] = Counter()  # by all probes together, at each kind of account
         self._read_at, self._next_at = now, now + WINDOW_S
         self._replies: dict[Router, dict[bytes, float]] = {}  # by interface, for those may move
         self._rates: dict[Router, float] = {}
@@ -30,6 +34,8 @@ class Meter:
         if now < self._next_at:
             return None
         routers, elapsed_s = self._routers, now - self._read_at
+        for account in self._queues:
+            self.waited_s[kind_of(account)] += round(account.waiting * elapsed_s)
         self._rates = {
             router: sum(routers[address].replies - n for address, n in before.items()) / elapsed_s
             for router, before in self._replies.items()

@@ -50,6 +50,7 @@ class Advice(msgspec.Struct, kw_only=True):
     sightings: list[tuple[Address, int]] = []  # for the shard that resolves aliases
     hosts: list[tuple[Address, Address]] = []  # for shard 0 to save
     loads: list[RouterLoad] | None = None  # of the hottest routers, for shard 0 to show
+    waited_s: dict[str, int] = {}  # likewise: by all probes, at each kind of account
     troubles: dict[int, str] = {}  # vantages whose misses are their own, and why
     intakes: dict[int, float] = {}  # those with a policer, and its rate
     current: bool = False  # no more news is waiting
