@@ -17,4 +17,7 @@ def test_a_round_costs_no_more_than_it_did(tmp_path):
     load = run.score.load
     costs = {"probes": load.probes, "hot_load": load.hot_load, "seconds": round(run.round_s)}
     assert run.finished and not load.overruns
+    steps = run.manifest.steps.values()
+    assert sum(each.probes for each in steps) == run.manifest.probes
+    assert load.hot_load / 2 < sum(each.hub_replies for each in steps) <= load.hottest_requests
     assert all(costs[name] <= SLACK[name] * PINNED[name] for name in SLACK), costs

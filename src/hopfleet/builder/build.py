@@ -17,6 +17,7 @@ from hopfleet.builder.branching.merges import find_merges
 from hopfleet.builder.common_sources import CommonSources
 from hopfleet.builder.compact import AddressBook
 from hopfleet.builder.contradictions import Contradictions
+from hopfleet.builder.costs import Costs
 from hopfleet.builder.cutoffs import Refused
 from hopfleet.builder.delays import LateSenders, with_delays
 from hopfleet.builder.displacements import newcomers, redealt, unbalanced, without_displaced
@@ -101,8 +102,9 @@ def build(
             requests, others = Requests(book, job), selection.read(selection.others)
             sources.hear(others)
             requests.hear_others(others)
+            (costs := Costs(book)).hear(others)
             contradictions, guards = Contradictions(found, job, book), Guards(book)
-            hearers = own, sources, late, targets, requests, contradictions, guards
+            hearers = own, sources, late, targets, requests, costs, contradictions, guards
             turns = Turns(found, book, contradictions.is_doubted)
             tally = write_hops(
                 out_dir, selection, book, labels, found, [each.hear for each in hearers], turns
@@ -201,6 +203,7 @@ def build(
         checksum=checksum,
         course=course_of(seconds, sent, started, finished),
         loads=loads,
+        steps=costs.by_step(listed.router),
     ).judged()
     write_manifest(out_dir, manifest)
     return manifest

@@ -34,6 +34,13 @@ class Estimate(msgspec.Struct, frozen=True):
     link_coverage: Interval | None
 
 
+class Cost(msgspec.Struct, frozen=True):
+    """Of one step of the planner."""
+
+    probes: int
+    hub_replies: int  # of the router that gave most to all steps but the census
+
+
 class Missing(msgspec.Struct, frozen=True):
     targets: dict[str, int] = {}  # how many are unfinished, by reason
     vantages: dict[str, str] = {}  # by name: no_probes, no_reply, no_path or lost_paths
@@ -81,6 +88,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     # is the round's end.
     course: tuple[float, ...] = ()
     loads: tuple[Load, ...] = ()  # the routers that drop most, or were the busiest
+    steps: dict[str, Cost] = {}
 
     def __post_init__(self) -> None:
         if not self.id:  # an earlier release's map, for which every reader derives the same one
