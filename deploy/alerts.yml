@@ -97,6 +97,10 @@ groups:
         expr: max(hopfleet_open_events{kind="router_down"} or last_over_time(hopfleet_open_events{kind="router_down"}[2m])) > 0
         annotations:
           summary: "{{ $value }} routers are down. `hopfleet events` names them."
+      - alert: LinkLosesPackets
+        expr: max(hopfleet_open_events{kind="loss"} or last_over_time(hopfleet_open_events{kind="loss"}[2m])) > 0
+        annotations:
+          summary: "{{ $value }} links on watched paths lose packets. `hopfleet events` names them."
       - alert: WatchedPairIsUnreachable
         expr: max by (vantage, prefix) (hopfleet_pair_reachable or last_over_time(hopfleet_pair_reachable[2m])) == 0
         for: 3m

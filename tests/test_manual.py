@@ -120,3 +120,8 @@ def test_the_walks_on_a_running_fleet(network):
     follow(FIRST_MAP, "tasks/incident.md")
     printed = "".join(log.read_text() for log in Path().glob("*.log"))
     assert re.search(r"^Of 3:( \d (as mapped|on another branch)[,.])+$", printed, re.M)
+
+
+@pytest.mark.longest
+def test_the_walks_of_an_engineer_on_call(network):
+    follow(FIRST_MAP, "tasks/loss.md")

@@ -23,6 +23,7 @@ import pyarrow.parquet as pq
 
 from hopfleet.api import paging
 from hopfleet.api.answers import (
+    COUNT_TIMEOUT_S,
     HEALTH,
     MAX_COMPARED,
     MAX_PATHS,
@@ -63,6 +64,7 @@ _CHUNK_BYTES = 1 << 20
 _IN_PATHS = "/%:@!$&'()*+,;="  # RFC 3986, besides what is never quoted
 _STUDY = re.compile(r"/drain|[?&]exact=1")  # a question that goes through all paths
 _EVENTS_TIMEOUT_S = 20.0  # so that a frozen replica does not hold back the news for long
+_TRACES = "/v1/traces"
 _TRY_LATER = 408, 429  # from a proxy
 _ARROW_END = b"\xff\xff\xff\xff\0\0\0\0"
 
@@ -264,8 +266,11 @@ class Client:
     def unseen(self, version: Version = None) -> list[answers.UnseenRouter]:
         return self._ask(list[answers.UnseenRouter], version, "/unseen")
 
-    def trace(self, vantage: str, target: str, *, thorough: bool = False) -> LiveTrace:
-        return self._call(LiveTrace, "/v1/traces", TraceRequest(vantage, target, thorough))
+    def trace(
+        self, vantage: str, target: str, *, thorough: bool = False, count: int = 0
+    ) -> LiveTrace:
+        """With a `count`, each hop gets so many probes, one a second, and its loss is given."""
+        return self._call(LiveTrace, _TRACES, TraceRequest(vantage, target, thorough, count))
 
     def crossing_pairs(self, router: str, far: str = "", limit: int = 20) -> list[tuple[str, str]]:
         """Some (vantage, prefix) of the latest map across a router, or across its link to `far`."""
@@ -414,6 +419,8 @@ class Client:
     def _time_for(self, route: str) -> float:
         if _STUDY.search(route):
             return self._timeout_s + STUDY_TIMEOUT_S
+        if route == _TRACES:
+            return self._timeout_s + COUNT_TIMEOUT_S
         return _EVENTS_TIMEOUT_S if route.startswith("/v1/events?") else self._timeout_s
 
     def _is_alive(self, url: str) -> bool:

@@ -59,6 +59,7 @@ def test_a_disk_is_filling_only_by_a_days_trend(tmp_path, free, minutes, fires):
         ("webhook_waiting_events", 0, 2, "HopfleetWebhookIsFailing"),
         ('open_events{kind="link_down"}', 0, 1, "LinkIsDown"),
         ('open_events{kind="router_down"}', 0, 1, "RouterIsDown"),
+        ('open_events{kind="loss"}', 0, 1, "LinkLosesPackets"),
         ('unwatched_vantages{why="late"}', 0, 1, "HopfleetVantagesAreUnwatched"),
         ("pair_reachable", 1, 0, "WatchedPairIsUnreachable"),
         ("pair_path_changed", 0, 1, "WatchedPairIsRerouted"),

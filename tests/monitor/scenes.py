@@ -32,6 +32,9 @@ class Sketch:
     def drain(self, ends, cost=100):
         return Change(Kind.METRIC, self.link(ends), cost=cost)
 
+    def lose(self, ends, loss):
+        return Change(Kind.LOSS, self.link(ends), loss=loss)
+
     def at(self, name, kind, **more):
         """The same change of all a router's links."""
         edges = self.network.edges

@@ -15,6 +15,8 @@ STUDY_TIMEOUT_S = 1800.0  # for a question that goes through all paths of a larg
 MAX_ROWS = 10_000  # of a list
 MAX_PATHS, MAX_COMPARED, MAX_STRANDED = 20_000, 250_000, 1_000_000
 MAX_TRACED = 10_000  # pairs, by one command
+MAX_COUNT = 300  # probes to each hop of a live trace
+COUNT_TIMEOUT_S = 3.0 * MAX_COUNT
 
 
 class Problem(msgspec.Struct):
@@ -66,6 +68,7 @@ class TraceRequest(msgspec.Struct, forbid_unknown_fields=True):
     vantage: str
     target: str  # an address or a prefix
     thorough: bool = False  # wait until an end in silence is certain
+    count: Annotated[int, Meta(ge=0, le=MAX_COUNT)] = 0  # probes to each hop, one a second
 
 
 class LiveHop(msgspec.Struct):
@@ -79,6 +82,21 @@ class LiveHop(msgspec.Struct):
     name: str | None = None  # in the inventory
     asn: int | None = None
     unmapped: bool = False  # its router is not on the map's path
+    # Only with a count. `rtt_ms` is then the least.
+    sent: int | None = None
+    received: int | None = None
+    forward_loss: float | None = None  # the share that is missing at the later hops too
+    median_ms: float | None = None
+    worst_ms: float | None = None
+
+
+class LossyLink(msgspec.Struct):
+    """Between two hops of a live trace."""
+
+    near: int
+    far: int
+    loss: float  # the share of the round trips across it
+    alternatives: list[int]  # other hops before which it may begin
 
 
 class LiveTrace(msgspec.Struct):
@@ -95,6 +113,7 @@ class LiveTrace(msgspec.Struct):
     prefix: str | None = None  # the target there
     changes: list[Kind] = []  # since then
     partial: bool = False  # that map is
+    lossy: list[LossyLink] = []  # only with a count
 
 
 class LoadSeries(msgspec.Struct):

@@ -12,7 +12,7 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.errors import InputError
 from hopfleet.core.events import Monitoring
 from hopfleet.core.orders import Obeyed, Order
-from hopfleet.core.probes import Result
+from hopfleet.core.probes import Repeat, Result
 from hopfleet.core.status import FleetStatus
 from hopfleet.events.log import EventLog, Page, Query
 from hopfleet.mapfile.manifest import Manifest, holds, latest_of, read_manifest
@@ -43,6 +43,11 @@ class Backend(Protocol):
     async def trace(self, vantage: str, target: Address, look: int) -> list[Result]:
         """A live traceroute. Unless it is 0, `look` silent hops end it provisionally."""
 
+    async def repeat(
+        self, vantage: str, target: Address, repeats: Sequence[Repeat]
+    ) -> list[Result]:
+        """Some hops of that trace, each about once a second. A tight router gets fewer."""
+
     async def command(self, order: Order) -> Obeyed: ...
 
     async def access(self) -> list[Entry]:
@@ -72,6 +77,11 @@ class _NoFleet:
 
     async def trace(self, vantage: str, target: Address, look: int) -> list[Result]:
         raise InputError("a live trace needs a running fleet, and this is a saved map")
+
+    async def repeat(
+        self, vantage: str, target: Address, repeats: Sequence[Repeat]
+    ) -> list[Result]:
+        return await self.trace(vantage, target, 0)
 
 
 class SavedMaps(_NoFleet):

@@ -104,6 +104,7 @@ def _pairs(readings: Sequence[Reading]) -> Iterator[Metric]:
     yield family("path_changed", "Whether it has left the mapped path.", lambda r: not r.as_mapped)
     yield family("hops", "The length of its path.", lambda r: len(r.hops))
     yield family("rtt_seconds", "To its farthest responder.", lambda r: r.rtt_ms and r.rtt_ms / 1e3)
+    yield family("loss_ratio", "Of its round trips, at lossy links.", lambda r: r.loss)
     yield family("traced_timestamp_seconds", "When it was last traced.", lambda r: r.time)
 
 

@@ -5,8 +5,12 @@ from collections.abc import Iterator, Sequence
 
 from hopfleet.api.answers import LiveHop, LiveTrace
 from hopfleet.core.probes import PORT_UNREACHABLE
+from hopfleet.evidence.loss import LIMIT_COST, Count
 from hopfleet.maps.render import basis, milliseconds, source, table, unreachable
 
+USUAL_LOSS = 0.01
+
+_TIMES = "least", "median", "worst"
 _CHANGES = {
     "path": "on another path",
     "branch": "on another branch",
@@ -17,19 +21,36 @@ _CHANGES = {
 
 def live_trace(trace: LiveTrace) -> Iterator[str]:
     yield f"{trace.vantage} to {trace.target}"
-    yield from table(
+    is_counted = any(hop.sent for hop in trace.hops)
+    headings = (
+        "",
+        "",
+        "",
+        "",
+        "replies",
+        "loss",
+        "forward",
+        *(f"{it:>9}" for it in _TIMES),
+        "",
+        "",
+        "",
+    )
+    rows = [
         (
             f"{hop.hop:2}",
             hop.address or "*",
             hop.name,
             hop.asn and f"AS{hop.asn}",
-            milliseconds(hop.rtt_ms),
+            *_counts(hop),
+            *map(milliseconds, (hop.rtt_ms, hop.median_ms, hop.worst_ms)),
             " ".join(f"MPLS {label}" for label in hop.mpls_labels),
             _remark(hop, trace.target),
             "not on the mapped path" * hop.unmapped,
         )
         for hop in trace.hops
-    )
+    ]
+    yield from table([headings] * is_counted + rows)
+    yield from _losses(trace) if is_counted else ()
     if trace.ending:
         turn = f" through hops {trace.loop[0]} to {trace.loop[-1]}" if trace.loop else ""
         yield f"ending: {trace.ending}{turn}" + f", last hop {trace.last_hop}" * bool(
@@ -49,12 +70,42 @@ def in_brief(trace: LiveTrace) -> Iterator[str]:
     ending = f"{trace.ending}{' (provisional)' * trace.provisional}"
     last = f" after {names.get(trace.last_hop)}" * bool(trace.last_hop)
     yield f"{trace.vantage} to {trace.prefix or trace.target}: {_verdict(trace)}; {ending}{last}"
+    yield from (f"  {each}" for each in _losses(trace) if any(hop.sent for hop in trace.hops))
 
 
 def tally(traces: Sequence[LiveTrace], failed: int) -> str:
     counts = Counter(map(_changes, traces)) + Counter(failed=failed)
     parts = (f"{count:,} {words}" for words, count in counts.most_common())
     return f"Of {len(traces) + failed:,}: {', '.join(parts)}."
+
+
+def _counts(hop: LiveHop) -> tuple[str, str, str]:
+    if not hop.sent:
+        return "", "", ""
+    own = 1 - (hop.received or 0) / hop.sent
+    return f"{hop.received}/{hop.sent}".rjust(7), f"{own:4.0%}", f"{hop.forward_loss:7.0%}"
+
+
+def _losses(trace: LiveTrace) -> Iterator[str]:
+    names = {hop.hop: f"hop {hop.hop} ({hop.name or hop.address})" for hop in trace.hops}
+    heard = [hop for hop in trace.hops if hop.received]
+    if first := next((hop.forward_loss for hop in heard), 0):
+        yield f"loss: {first:.0%} from the first hop on, as on the vantage's own link"
+    for it in trace.lossy:
+        others = "".join(f", or else before {names[each]}" for each in it.alternatives)
+        yield f"loss: {it.loss:.0%} between {names[it.near]} and {names[it.far]}{others}"
+    own = [hop for hop in heard if _loses_alone(hop)]
+    if not (first or trace.lossy):
+        yield "no loss continues down the path"
+    for hop in own:
+        why = "limits its replies" + ", or the last link loses" * (hop is heard[-1])
+        yield f"{names[hop.hop]} {why}"
+
+
+def _loses_alone(hop: LiveHop) -> bool:
+    count = Count(hop.sent or 0, (hop.sent or 0) - (hop.received or 0))
+    level = max(hop.forward_loss or 0, USUAL_LOSS)
+    return count.share > level and count.fit(count.share) - count.fit(level) > LIMIT_COST
 
 
 def _changes(trace: LiveTrace) -> str:

@@ -1,6 +1,8 @@
 """The routes for live traces, and for choosing pairs to trace."""
 
+import asyncio
 import logging
+import time
 from contextlib import suppress
 from typing import Annotated, TypeAlias
 
@@ -8,9 +10,12 @@ from aiohttp import web
 from msgspec import Meta
 
 from hopfleet.api import answers, event_routes, live
-from hopfleet.api.calls import CALLER, Call, Routes
+from hopfleet.api.backend import Backend
+from hopfleet.api.calls import CALLER, TIMEOUT_S, Call, Routes
+from hopfleet.api.counts import Counts
 from hopfleet.core import addresses
 from hopfleet.core.errors import HopfleetError, InputError
+from hopfleet.core.probes import Result
 from hopfleet.events.touching import touched_pairs
 from hopfleet.inputs.fields import parse_prefix
 from hopfleet.inputs.targets import UNROUTABLE
@@ -20,15 +25,29 @@ from hopfleet.maps.queries.drains.examples import crossing_pairs
 
 Wanted: TypeAlias = Annotated[int, Meta(ge=1, le=answers.MAX_TRACED)]
 
+COUNT_SLACK_S = 30.0
+
 ROUTES = Routes()
 route = ROUTES.add
 
 log = logging.getLogger(__name__)
 
 
-@route("/v1/traces", method="POST")
+@route("/v1/traces", method="POST", timeout_s=TIMEOUT_S + answers.COUNT_TIMEOUT_S)
 async def trace(call: Call, body: answers.TraceRequest) -> answers.LiveTrace:
     """A traceroute, now, under the fleet's leases, compared with the latest map. It enters none."""
+    async with asyncio.timeout(TIMEOUT_S):
+        version, aim = await _aim(call, body)
+        results = await _walk(call.backend, body, aim)
+    if body.count:
+        found = await _count(call.backend, body, Counts(aim, results, body.count))
+    else:
+        found = live.live_trace(body.vantage, aim.target, results)
+    return await call.library.ask(live.beside_map, version, found, aim.route) if version else found
+
+
+async def _aim(call: Call, body: answers.TraceRequest) -> tuple[int, live.Aim]:
+    """With the version of the map that it goes by, or 0."""
     try:
         wanted = parse_prefix(body.target.strip())
     except ValueError as error:
@@ -42,16 +61,24 @@ async def trace(call: Call, body: answers.TraceRequest) -> answers.LiveTrace:
         text = addresses.text(aim.target)
         raise InputError(f"{text} is local or multicast, so no path leads to it")
     log.info("%s traces from %r to %s", call.request[CALLER], body.vantage, wanted)
+    return version, aim
 
-    async def traced(look: int) -> answers.LiveTrace:
-        results = await call.backend.trace(body.vantage, aim.target, look)
-        return live.live_trace(body.vantage, aim.target, results)
 
-    found = await traced(0 if body.thorough else aim.look)
-    if found.provisional and found.last_hop not in aim.dark_ends:
+async def _walk(backend: Backend, body: answers.TraceRequest, aim: live.Aim) -> list[Result]:
+    results = await backend.trace(body.vantage, aim.target, 0 if body.thorough else aim.look)
+    found = live.live_trace(body.vantage, aim.target, results)
+    if found.provisional and found.last_hop not in aim.dark_ends and not body.count:
         with suppress(HopfleetError):  # then it stays provisional, and says so
-            found = await traced(0)
-    return await library.ask(live.beside_map, version, found, aim.route) if version else found
+            return await backend.trace(body.vantage, aim.target, 0)
+    return results
+
+
+async def _count(backend: Backend, body: answers.TraceRequest, counts: Counts) -> answers.LiveTrace:
+    """A tight router has its share, and may get fewer probes in the time."""
+    ends_at = time.monotonic() + 2.5 * body.count + COUNT_SLACK_S
+    while (due := counts.due()) and time.monotonic() < ends_at:
+        counts.take(await backend.repeat(body.vantage, counts.target, due))
+    return counts.trace(body.vantage)
 
 
 @route("/v1/crossing/pairs")

@@ -95,15 +95,20 @@ def fail_link(
 @network_app.command()
 def change(
     directory: Directory,
-    kind: Literal["link_down", "link_up", "rerouted", "unreachable", "reachable"],
+    kind: Literal["link_down", "link_up", "rerouted", "unreachable", "reachable", "loss"],
     subject: Annotated[str, typer.Argument(help="A link's number, or else a target prefix.")],
+    percent: Annotated[
+        float, typer.Option(min=0, max=100, help="That a `loss` drops each way; 0 ends it.")
+    ] = 25,
 ) -> None:
     """Change a link, or a prefix's class or origin, in the running emulator."""
+    from msgspec.structs import replace
+
     from hopfleet.lab import emulator
     from hopfleet.lab.emulator.service import change_of, running_hosts
 
     asked = change_of(emulator.Network.load(directory), emulator.Kind(kind), subject)
-    print(running_hosts(directory).change(asked))
+    print(running_hosts(directory).change(replace(asked, loss=percent / 100 * (kind == "loss"))))
 
 
 @network_app.command()

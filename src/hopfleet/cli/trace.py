@@ -47,6 +47,17 @@ def trace(
     thorough: Annotated[
         bool, typer.Option("--thorough", help="Wait until an end in silence is certain.")
     ] = False,
+    count: Annotated[
+        int,
+        typer.Option(
+            "--count",
+            "-c",
+            metavar="N",
+            min=0,
+            show_default=False,
+            help="Send so many probes to each hop, one a second, and show where packets are lost.",
+        ),
+    ] = 0,
     config: ConfigFile = None,
     state: State = None,
     api: Apis = None,
@@ -57,12 +68,14 @@ def trace(
 
     Named vantages show every hop; other choices show a line for each pair. No result enters a map.
     """
-    from hopfleet.api.answers import MAX_TRACED
+    from hopfleet.api.answers import MAX_COUNT, MAX_TRACED
     from hopfleet.client import Client
 
     choices = list(filter(None, (target, pairs, crossing, event)))
     if len(choices) != 1 or bool(target) != bool(vantage):
         raise InputError("give one of --vantage NAME TARGET, --pairs, --crossing and --event")
+    if count > MAX_COUNT:
+        raise InputError(f"--count is {MAX_COUNT} at most")
     if not api or (not credentials and (config or state)):
         fleet = find_fleet(config, state, "--api")
         api, credentials = api or fleet.apis, credentials or fleet.credentials
@@ -86,7 +99,7 @@ def trace(
         wanted = client.crossing_pairs(crossing or "", limit=limit)
     if not 0 < len(wanted) <= MAX_TRACED:
         raise InputError(f"that is {len(wanted):,} pairs, and a trace takes 1 to {MAX_TRACED:,}")
-    _trace_all(wanted, partial(client.trace, thorough=thorough), is_brief, as_json)
+    _trace_all(wanted, partial(client.trace, thorough=thorough, count=count), is_brief, as_json)
 
 
 def _is_pattern(name: str) -> bool:

@@ -23,7 +23,7 @@ from hopfleet.core.bookings import TRACE_TIMEOUT_S
 from hopfleet.core.errors import OUT_OF_TIME, HopfleetError, InputError
 from hopfleet.core.events import Monitoring
 from hopfleet.core.orders import Obeyed, Order
-from hopfleet.core.probes import Result
+from hopfleet.core.probes import Repeat, Result
 from hopfleet.core.status import FleetStatus
 from hopfleet.events.log import Page, Query
 from hopfleet.mapfile.manifest import Manifest
@@ -100,6 +100,11 @@ class FleetBackend:
     async def trace(self, vantage: str, target: addresses.Address, look: int = 0) -> list[Result]:
         await _patiently(self._ask_for_shard)
         return await _patiently(partial(self._trace, calls.Trace(vantage, target, look)))
+
+    async def repeat(
+        self, vantage: str, target: addresses.Address, repeats: Sequence[Repeat]
+    ) -> list[Result]:
+        return await _patiently(partial(self._trace, calls.Trace(vantage, target, 0, (*repeats,))))
 
     async def _ask_for_shard(self) -> None:
         await (view := self._view).refresh()

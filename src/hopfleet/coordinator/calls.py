@@ -17,7 +17,7 @@ from hopfleet.core.events import Blindness, Event, Reading
 from hopfleet.core.history import Memory
 from hopfleet.core.job import Copy
 from hopfleet.core.orders import Command, Obeyed, Order
-from hopfleet.core.probes import Result
+from hopfleet.core.probes import Repeat, Result
 from hopfleet.core.reports import RouterLoad, ShardStatus
 from hopfleet.core.status import FleetStatus, Forecast
 from hopfleet.net import PLANNERS, Method, Role
@@ -34,6 +34,7 @@ class Trace(msgspec.Struct):
     vantage: str
     target: Address
     look: int = 0  # silent hops that end it provisionally; 0 to wait for certainty
+    repeats: tuple[Repeat, ...] = ()  # to send in its place
 
 
 class Health(msgspec.Struct):

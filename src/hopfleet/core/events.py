@@ -21,6 +21,7 @@ class Kind(StrEnum):
     UNREACHABLE = "unreachable"
     REACHABLE = "reachable"
     LATENCY = "latency"
+    LOSS = "loss"
 
 
 OF_LINKS = Kind.LINK_DOWN, Kind.LINK_UNUSED, Kind.LINK_UP, Kind.ROUTER_DOWN, Kind.ROUTER_UP
@@ -100,10 +101,16 @@ class Event(msgspec.Struct, frozen=True, kw_only=True):
     router: str | None = None  # of a router: its listed name, or else an address
     links: tuple[Link, ...] = ()  # of a link: in both directions; of a router: all of them
     alternatives: tuple[Link, ...] = ()  # whose failure would give the same packets
+    loss: float | None = None  # of a lossy link: the share of round trips across it that it drops
 
     @property
     def is_outage(self) -> bool:
         return self.kind in (Kind.LINK_DOWN, Kind.ROUTER_DOWN, Kind.UNREACHABLE)
+
+    @property
+    def outlasts_maps(self) -> bool:
+        """A map makes a route or a delay usual, but no outage and no loss."""
+        return self.is_outage or self.kind is Kind.LOSS
 
     @property
     def is_shared(self) -> bool:
@@ -132,6 +139,7 @@ class Reading(msgspec.Struct, frozen=True):
     as_mapped: bool  # by the routers that the map has
     hops: Hops
     rtt_ms: float | None  # to the farthest responder
+    loss: float = 0.0  # the share of its round trips that links with an open event drop
 
     @property
     def pair(self) -> str:
@@ -139,7 +147,7 @@ class Reading(msgspec.Struct, frozen=True):
 
     @property
     def is_astray(self) -> bool:
-        return not (self.reached and self.as_mapped)
+        return not (self.reached and self.as_mapped) or self.loss > 0
 
 
 class Sink(Protocol):

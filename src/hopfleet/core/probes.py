@@ -96,6 +96,14 @@ class Result(msgspec.Struct, array_like=True, gc=False):
     wait_s: float = 0.0  # that its probe allowed for a reply
 
 
+class Repeat(msgspec.Struct, frozen=True):
+    """A hop of a live trace, to be asked so many more times."""
+
+    hop: int
+    responder: Address | None  # that is expected
+    times: int
+
+
 class Ask(msgspec.Struct, array_like=True, gc=False):
     """Agent to shard, with results or once a beat. Losing or repeating one is harmless."""
 

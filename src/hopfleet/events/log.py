@@ -111,11 +111,11 @@ class EventLog(msgspec.Struct):
         return [each for _, each in sorted(kept.items()) if each.subject in subjects]
 
     def standing(self, mapped_at: float) -> list[Event]:
-        """The open ones that are news. A map makes a route or a delay usual, but no outage."""
+        """The open ones that are news."""
         return [
             each
             for each in self.open.values()
-            if each.confirmed >= mapped_at - FOR_GOOD_S * each.is_outage
+            if each.confirmed >= mapped_at - FOR_GOOD_S * each.outlasts_maps
             if each.subject not in self.retired
         ]
 

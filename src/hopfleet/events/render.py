@@ -38,6 +38,11 @@ def headline(event: Event) -> str:
         case Kind.LATENCY:
             before, after = event.rtt_before_ms or 0, event.rtt_after_ms or 0
             text = f"round trip of {subject}{place} went from {before:.1f} to {after:.1f} ms"
+        case Kind.LOSS if event.state:
+            text = f"link {link} loses {event.loss or 0:.0%} of round trips"
+            text += f"; or else {_some(event.alternatives)} does" if event.alternatives else ""
+        case Kind.LOSS:
+            text = f"link {link} has stopped losing packets"
     return text + ", and is flapping" * event.flapping
 
 

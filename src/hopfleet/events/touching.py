@@ -24,6 +24,7 @@ DRAWS = 5  # for each pair that is wanted
 MOST_LINKS = 8  # of one event, across which those are drawn
 ANYWHERE = "::/0"
 
+_AT_LINKS = *OF_LINKS, Kind.LOSS
 _OF_REACH = Kind.UNREACHABLE, Kind.REACHABLE
 
 
@@ -82,7 +83,7 @@ class _Path:
             at = after.index(event.far)
             around = after[max(at - BESIDE, 0) : at], after[at + 1 : at + 1 + BESIDE]
             return not any(map(crossed.isdisjoint, around))
-        if event.far and event.kind in OF_LINKS + _OF_REACH:  # a failure cuts both directions
+        if event.far and event.kind in _AT_LINKS + _OF_REACH:  # a failure cuts both directions
             is_back = any(far in a and near in b for a, b in pairwise(self._levels))
             # A loopback answers for all links into its router, so the near end counts too.
             is_untold = not near or any(hop.evidence == "unknown" for hop in route.hops)
@@ -176,7 +177,7 @@ def _across(map_: Map, event: Event, count: int) -> list[Pair]:
 
 def _drawn(map_: Map, event: Event, count: int) -> list[Pair]:
     """Pairs that it may touch."""
-    if event.kind in OF_LINKS:
+    if event.kind in _AT_LINKS:
         drawn = []
         for near, far in _places(event)[:MOST_LINKS]:
             with suppress(InputError):

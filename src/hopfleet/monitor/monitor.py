@@ -18,6 +18,7 @@ from hopfleet.monitor.courses import Course
 from hopfleet.monitor.deliveries import Deliveries
 from hopfleet.monitor.ends import Ends
 from hopfleet.monitor.links import Links
+from hopfleet.monitor.losses import Losses
 from hopfleet.monitor.outages import Outages
 from hopfleet.monitor.pairs import Pairs
 from hopfleet.monitor.reroutes import Reroutes
@@ -58,7 +59,9 @@ class Monitor:
         self._routes = Routes(gate, asker, samples, links, outages, reroutes)
         self._ends = Ends(gate, asker, samples, self._routes.suspect)
         suspect = partial(self._routes.suspect, is_watched=True)
-        self._pairs = Pairs(gate, asker, chart.pairs, emit, suspect, outages.is_lost)
+        courses = [each.mapped for each in chart.pairs]
+        self._losses = losses = Losses(gate, asker, chart.impact, courses, emit, has_round)
+        self._pairs = Pairs(gate, asker, chart.pairs, losses, emit, suspect, outages.is_lost)
         rovers = [] if chart.newer else [self._routes.tick, self._ends.tick]
         self._ticks = [links.sentinels.tick, *rovers, self._pairs.tick]
         resume = {
@@ -67,19 +70,25 @@ class Monitor:
             Kind.REACHABLE: outages.resume,
             Kind.REROUTED: reroutes.resume,
             Kind.LATENCY: self._pairs.resume,
+            Kind.LOSS: losses.resume,
         }
         stories: dict[str, list[Event]] = {}
         for event in (it for it in history if it.kind in OF_LINKS or chart.may_tell(it)):
             stories[event.subject] = [*stories.pop(event.subject, ()), event]
         self._told_at = {subject: story[-1].confirmed for subject, story in stories.items()}
         # Open outages that nothing is left to show. They go on if their targets come back.
-        self.retired = {
+        self._retired = {
             subject
             for subject, (*_, last) in stories.items()
             if last.is_outage and has_left_the_job(chart.baseline, last)
         }
         in_turn = sorted(stories.values(), key=lambda story: story[-1].is_shared)
         prober.tasks.spawn(self._run([partial(resume[it[-1].kind], it) for it in in_turn]))
+
+    @property
+    def retired(self) -> set[str]:
+        """The open subjects that nothing can be asked about."""
+        return self._retired | self._losses.unwatched
 
     @property
     def is_watching(self) -> bool:
@@ -177,7 +186,7 @@ class Monitor:
             return
         baseline = self._gate.baseline
         last_normal = event.last_normal if event.last_normal > 0 else baseline.started
-        self.retired.discard(event.subject)
+        self._retired.discard(event.subject)
         self._events.append(
             replace(
                 event,

@@ -16,6 +16,7 @@ from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import FLOW_HOP, LOOP_HOPS, End, FlowHop
 from hopfleet.monitor.courses import Course, written
 from hopfleet.monitor.latencies import UNKNOWN, Latency, Timing, subject_of
+from hopfleet.monitor.losses import Losses
 from hopfleet.monitor.sentinels import Gate, Sentinels
 from hopfleet.monitor.wires import Wires
 
@@ -90,12 +91,14 @@ class Pairs:
         gate: Gate,
         asker: Asker,
         pairs: list[Pair],
+        losses: Losses,
         emit: Callable[[Event], None],
         suspect: Callable[[FlowHop], None],
         is_lost: Callable[[Course], bool],
     ) -> None:
         self._prober, self._baseline, self._asker = gate.prober, gate.baseline, asker
-        self._suspect, self._is_lost = suspect, is_lost
+        self._suspect, self._is_lost, self._losses = suspect, is_lost, losses
+        self._numbers = {pair: n for n, pair in enumerate(pairs)}
         self.readings: dict[Pair, Reading] = {}  # that have not been taken
         self._turnstile = Turnstile(tasks := gate.prober.tasks, MOST_TRACES)
         self._straying: set[Pair] = set()  # these are traced, while their sentinels rest
@@ -133,6 +136,7 @@ class Pairs:
                 self._alarm(row)
             elif self._is_as_mapped(pair):
                 self._read(pair, pair.mapped, self.sentinels.rtt_ms.item(last), as_mapped=True)
+        self._losses.tick()
 
     def _rows(self, pair: Pair) -> Array:
         """The last first."""
@@ -153,9 +157,11 @@ class Pairs:
         reached = not (is_cut or self._is_lost(course))
         is_longer = course.top > pair.mapped.top and self._was_lost(pair)
         hops = pair.mapped.hops if as_mapped and not is_longer else course.hops
-        now = self._prober.now
+        now, loss = self._prober.now, self._losses.of(self._numbers[pair])
         self._unread.discard(pair)
-        self.readings[pair] = Reading(*pair.names, now, reached, as_mapped, written(hops), rtt_ms)
+        self.readings[pair] = Reading(
+            *pair.names, now, reached, as_mapped, written(hops), rtt_ms, loss
+        )
         if reached and hops and rtt_ms:
             self._latencies[subject_of(*pair.names)].take(hops, course.arrives, rtt_ms)
 

@@ -59,13 +59,17 @@ async def trace_live(
         if len(heard) < 2 or any(each.responder for each in heard):
             return HopfleetError(OUT_OF_TIME)
     except _Unsent:
-        if flow.target in turns.prober.blocklist:
-            return HopfleetError(f"{text(flow.target)} is on the blocklist")
-        if turns.prober.lease_issuer.is_alive(flow.vantage):
-            return HopfleetError(f"the agent of {name} cannot send there; its log says why")
-        return HopfleetError(f"the agent of {name} is down")
+        return why_unsent(turns, flow, name)
     turns.prober.gauges.take_deafness(flow.vantage)
     return HopfleetError(f"{name} hears no replies; its gateway or uplink may be dead")
+
+
+def why_unsent(turns: LiveTurns, flow: Flow, name: str) -> HopfleetError:
+    if flow.target in turns.prober.blocklist:
+        return HopfleetError(f"{text(flow.target)} is on the blocklist")
+    if turns.prober.lease_issuer.is_alive(flow.vantage):
+        return HopfleetError(f"the agent of {name} cannot send there; its log says why")
+    return HopfleetError(f"the agent of {name} is down")
 
 
 def _ask(

@@ -3,7 +3,7 @@
 import dataclasses
 import math
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from random import Random
 from typing import TypeAlias
@@ -19,7 +19,7 @@ from hopfleet.core.bookings import Booking, Slots
 from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.findings import Findings, without_inherited_verdicts
 from hopfleet.core.job import Job
-from hopfleet.core.probes import Ask, Grant, Method, Result
+from hopfleet.core.probes import Ask, Grant, Method, Repeat, Result
 from hopfleet.core.reports import ShardStatus
 from hopfleet.core.tasks import Future
 from hopfleet.maps.reader import Map
@@ -34,6 +34,7 @@ from hopfleet.shard.dispatcher import Dispatcher
 from hopfleet.shard.keeper_client import KeeperClient
 from hopfleet.shard.lease_issuer import LeaseIssuer
 from hopfleet.shard.live import trace_live
+from hopfleet.shard.live_counts import count_live
 from hopfleet.shard.live_turns import LiveTurns
 from hopfleet.shard.replay import Replay
 
@@ -264,9 +265,10 @@ class Shard:
         self.prober.attendance.excuse(job.departed)
 
     def trace(
-        self, vantage: str, target: Address, look: int = 0
+        self, vantage: str, target: Address, look: int = 0, repeats: Sequence[Repeat] = ()
     ) -> Future[list[Result] | HopfleetError]:
-        """A live traceroute, ahead of the round's work. It enters no findings. Poll `.done`."""
+        """A live traceroute, ahead of the round's work. It enters no findings. Poll `.done`.
+        With `repeats`, it asks just those hops."""
         names = [each.name for each in self._job.vantages]
         if vantage not in names:
             raise InputError(f"no vantage is called {vantage!r}")
@@ -276,6 +278,8 @@ class Shard:
             raise InputError(f"{text(target)} is on the blocklist")
         method = Method[self._job.settings.protocol.upper()]
         flow = Flow(names.index(vantage), method, target, 0, purpose=None)
+        if repeats:
+            return self.prober.tasks.spawn(count_live(self._live, flow, vantage, repeats))
         return self.prober.tasks.spawn(trace_live(self._live, flow, vantage, look))
 
 

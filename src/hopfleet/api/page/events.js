@@ -35,8 +35,8 @@ export function drawMonitoring({ monitoring, unwatched = {} }) {
   ];
 }
 
-const mood = ({ kind, state }) => (["link_down", "router_down", "unreachable"].includes(kind) ? "bad" : state ? "warn" : "good");
-const label = (event) => event.kind.replace("_", " ");
+const mood = ({ kind, state }) => (["link_down", "router_down", "unreachable"].includes(kind) || state === "lossy" ? "bad" : state ? "warn" : "good");
+const label = ({ kind, state }) => (kind === "loss" && !state ? "loss ended" : kind.replace("_", " "));
 const chip = (event) => html("a", { class: `chip ${mood(event)}`, ...leadsTo({ event: event.id }) }, label(event));
 
 const wire = ({ near, far }) => [routerLink(near), " → ", routerLink(far)];
@@ -44,7 +44,7 @@ const wire = ({ near, far }) => [routerLink(near), " → ", routerLink(far)];
 /** An older event names only one link. */
 const linksOf = ({ links = [], near, far }) => (links.length ? links : [{ near, far }]);
 
-function where({ router, near, far, asn, prefix, vantage, rtt_before_ms: before, rtt_after_ms: after, flapping, may_be_idle: idle }) {
+function where({ router, near, far, asn, prefix, vantage, rtt_before_ms: before, rtt_after_ms: after, loss, flapping, may_be_idle: idle }) {
   const parts = [
     router && [routerLink(router), html("small", {}, " and its links")],
     prefix ? pathLink(prefix, vantage ? { vantage } : {}) : asn && asLink(asn),
@@ -52,6 +52,7 @@ function where({ router, near, far, asn, prefix, vantage, rtt_before_ms: before,
     near && !router && [(prefix || asn) && "at ", routerLink(near)],
     far && !router && ["→ ", routerLink(far)],
     before !== null && after !== null && `${milliseconds(before)} to ${milliseconds(after)}`,
+    loss > 0 && `loses ${Math.round(100 * loss)}%`,
     flapping && html("span", { class: "chip warn" }, "flapping"),
     idle && html("span", { class: "chip warn" }, "or only idle"),
   ];
@@ -125,6 +126,7 @@ export function drawEvent(id) {
       `from ${plural(event.vantages, "vantage")} to ${plural(event.prefixes, "prefix", "prefixes")}.`,
     ),
     event.kind === "link_unused" && note("Its traffic has left it, but it was shown to work."),
+    event.loss > 0 && note("The loss begins at this link and goes on at the hops past it, so it is no router's limit on replies."),
     event.links?.length > 1 && note("Its links:", event.links.map((each) => html("div", {}, wire(each)))),
     event.alternatives?.length > 0 && note("Or else, by the same packets:", event.alternatives.map((each) => html("div", {}, wire(each)))),
     example && drawExample(example),

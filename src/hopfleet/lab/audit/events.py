@@ -40,6 +40,8 @@ def score_events(
         alike = (
             each for each in earlier if each.kind.value in _CAUSES.get(event.kind, [event.kind])
         )
+        if event.kind is Kind.LOSS:
+            alike = (each for each in alike if bool(each.loss) == bool(event.state))
         cause = next((each for each in alike if _has_place(network, event, each)), None)
         if cause and cause not in score.named:
             score.named[cause] = event

@@ -9,6 +9,7 @@ class Kind(StrEnum):
     LINK_DOWN = "link_down"
     LINK_UP = "link_up"
     METRIC = "metric"  # a link inside an AS gets this `cost`, both ways
+    LOSS = "loss"  # a link drops this share of the probes, and again of their replies; 0 ends it
     REROUTED = "rerouted"  # the class is now announced through one other provider
     UNREACHABLE = "unreachable"  # the class's origin withdraws all its routes
     REACHABLE = "reachable"
@@ -29,15 +30,17 @@ class Change(msgspec.Struct, frozen=True):
     transient: Transient | None = None
     transient_s: float = 0.0
     cost: int = 0
+    loss: float = 0.0
 
     def __str__(self) -> str:
         subject = f"{'link' if self.is_of_link else 'class'} {self.subject}"
         after = f", after {self.transient_s:.1f} s of {self.transient}" if self.transient else ""
+        after += f", {self.loss:.1%} each way" * (self.kind is Kind.LOSS)
         return f"{self.at_s:.3f} {self.kind}: {subject}{after}"
 
     @property
     def is_of_link(self) -> bool:
-        return self.kind in (Kind.LINK_DOWN, Kind.LINK_UP, Kind.METRIC)
+        return self.kind in (Kind.LINK_DOWN, Kind.LINK_UP, Kind.METRIC, Kind.LOSS)
 
     @property
     def settled_s(self) -> float:

@@ -10,8 +10,9 @@ from operator import attrgetter
 import numpy as np
 from msgspec.structs import replace
 
+from hopfleet.core.errors import InputError
 from hopfleet.lab.emulator._forwarding import Forwarder
-from hopfleet.lab.emulator.changes import Change, Transient
+from hopfleet.lab.emulator.changes import Change, Kind, Transient
 from hopfleet.lab.emulator.churn import plan_of
 from hopfleet.lab.emulator.network import Network
 from hopfleet.lab.emulator.patches import Patch, Patched
@@ -48,6 +49,8 @@ class Course:
     ) -> None:
         self.network = network  # as it is now
         self.walk = network.forwarder.walk
+        lossy = np.flatnonzero(network.lossy_edges).tolist()
+        self.losses = dict.fromkeys(lossy, network.shape.link_loss)  # by edge
         self.log: list[Change] = []
         self.moments_s: list[float] = []  # at which forwarding changed
         self.fresh_until_s = -math.inf  # until when `former` differs
@@ -75,13 +78,27 @@ class Course:
         """Return it as it is logged. It overtakes an unsettled one of its subject."""
         patch = self._patched.patch_for(change)
         change = replace(change, at_s=self._clock() if self._clock else now_s)
+        if change.kind is Kind.LOSS:
+            self._set_loss(change)
+        else:
+            self._reroute(change, patch, now_s)
+        self.log.append(change)
+        return change
+
+    def _set_loss(self, change: Change) -> None:
+        if not len(edges := np.flatnonzero(self.network.edges["link"] == change.subject)):
+            raise InputError(f"this network has no link {change.subject}")
+        if not 0 <= change.loss <= 1:
+            raise InputError(f"a link cannot lose {change.loss:.0%} of its packets")
+        losses = self.losses | dict.fromkeys(edges.tolist(), change.loss)
+        self.losses = {edge: loss for edge, loss in losses.items() if loss}
+
+    def _reroute(self, change: Change, patch: Patch, now_s: float) -> None:
         subject = change.is_of_link, change.subject
         self._unsettled = [it for it in self._unsettled if (it.is_of_link, it.subject) != subject]
         if change.transient:
             self._unsettled = sorted([*self._unsettled, change], key=attrgetter("settled_s"))
         self._commit([] if _waits(change) else patch, now_s)
-        self.log.append(change)
-        return change
 
     @cached_property
     def former(self) -> Former:

@@ -42,6 +42,8 @@ class Patched:
     def patch_for(self, change: Change) -> Patch:
         """Apply each before asking for the next."""
         network, subject = self.network, change.subject
+        if change.kind is Kind.LOSS:
+            return []
         if change.is_of_link:
             is_up = change.kind is Kind.LINK_UP
             new = ("cost", change.cost) if change.kind is Kind.METRIC else ("up", is_up)

@@ -98,7 +98,6 @@ class Routers:
         self._addresses = network.addresses.tobytes()
         self._traits = [_Traits(*row) for row in network.routers[list(_Traits._fields)].tolist()]
         self._rng = random.Random(seed)
-        self._lossy = set(np.flatnonzero(network.lossy_edges).tolist())
         self._probes = 0
         self._buckets: dict[tuple[int, int], Tokens | Windows] = {}
         self._uplinks = Uplinks(network.vantages, network.age)
@@ -179,11 +178,10 @@ class Routers:
             return None
         packet = vantage, target, PROTOCOLS[method], label, ports, hop_limit, self._probes
         loss = shape.loss / 2  # each way
-        if self._lossy:
+        if losses := self._course.losses:
             trail: list[tuple[int, int, int, float]] = []
             end = self._course.walk(*packet, trail)
-            crossed = sum(edge in self._lossy for _, _, edge, _ in trail)
-            loss = 1 - (1 - loss) * (1 - shape.link_loss) ** crossed
+            loss = 1 - (1 - loss) * math.prod(1 - losses.get(edge, 0) for _, _, edge, _ in trail)
         else:
             end = self._course.walk(*packet)
         if end is None or (loss and chance() < loss):

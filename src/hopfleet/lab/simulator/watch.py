@@ -112,7 +112,7 @@ class Watch:
         shard = Pausable(job, round, index, *rest)
         if index == job.settings.shards - 1:
             fresh = sum(each.is_fresh(START + self.world.now) for each in self._charts[1:])
-            self._prober = shard.prober
+            self.shard, self._prober = shard, shard.prober
             self._start_monitor(len(self._charts) - 1 - fresh)
         return shard
 

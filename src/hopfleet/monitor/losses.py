@@ -1,0 +1,264 @@
+"""Packet loss on watched pairs: a quick sentinel at each one's end, and a tally after a miss."""
+
+import math
+from collections import Counter
+from collections.abc import Callable, Iterable, Sequence
+from itertools import count
+
+import numpy as np
+from msgspec.structs import replace
+
+from hopfleet.core.addresses import Address, parse, text
+from hopfleet.core.arrays import NONE
+from hopfleet.core.events import Event, Kind, Link
+from hopfleet.evidence.loss import pooled
+from hopfleet.monitor.asking import Asker
+from hopfleet.monitor.baseline import End
+from hopfleet.monitor.countings import Counting, Strayed, Way
+from hopfleet.monitor.courses import Course, Times
+from hopfleet.monitor.impact import Impact, Touched
+from hopfleet.monitor.sentinels import Gate, Sentinels
+from hopfleet.monitor.tallies import LOW, USUAL, Lossy, Tally, is_clean
+
+PERIOD_S, MOST_PER_S = 2.0, 200  # of the sentinels
+MOST_TALLIES = 32  # at once
+AT_A_ROUTER, DURING_ROUND = 4, 2  # tallies that ask one router
+TAIL_LOSSES, TAIL_TURNS = 2, 20  # a way's tail is asked alone, until it has lost so many
+LEAST_TURNS, MOST_TURNS = 30, 240  # at all hops
+PATIENCE_S = 140.0  # from the first sign, after which a link is named with its rivals
+REST_S, LONG_REST_S = 30.0, 600.0  # of a pair; of a responder that limits its replies
+TIGHT_RATE = 5.0  # replies a second
+FADE_S = 60.0  # of a missed sentinel's weight in the queue
+ENDED = 6.0  # nats
+
+
+class Losses:
+    """One row for each pair. `courses` are theirs in the round."""
+
+    def __init__(
+        self,
+        gate: Gate,
+        asker: Asker,
+        impact: Impact,
+        courses: Sequence[Course],
+        emit: Callable[[Event], None],
+        has_round: bool,
+    ) -> None:
+        self._gate, self._prober, self._baseline = gate, gate.prober, gate.baseline
+        self._asker, self._impact, self._emit = asker, impact, emit
+        self._ways = [*map(Way, courses)]
+        self._open: dict[str, Event] = {}  # by subject, each with its latest loss
+        self._crossing: dict[str, list[int]] = {}  # the rows across those
+        self._most_askers = DURING_ROUND if has_round else AT_A_ROUTER
+        self._askers = Counter[Address]()
+        self._tallied: set[int] = set()
+        self._limiting: dict[Address, float] = {}  # until when it is passed over
+        self._suspicion, self._rests_until, self._first_missed = np.zeros((3, len(courses)))
+        self._look_at = 0.0
+        self._sentinels = Sentinels(gate, "loss", len(courses), self._miss)
+        self._sentinels.period_s[:] = max(PERIOD_S, len(courses) / MOST_PER_S)
+        self._watch(range(len(courses)))
+
+    @property
+    def unwatched(self) -> set[str]:
+        """Open subjects that no pair crosses."""
+        return {subject for subject, rows in self._crossing.items() if not rows}
+
+    def of(self, row: int) -> float:
+        """The share of a pair's round trips that lossy links drop."""
+        crossed = (self._open[it] for it, rows in self._crossing.items() if row in rows)
+        return round(1 - math.prod(1 - (each.loss or 0.0) for each in crossed), 3)
+
+    def resume(self, story: Sequence[Event]) -> None:
+        if story[-1].state:
+            self._open[story[-1].subject] = story[-1]
+            self._find_crossing()
+
+    def tick(self) -> None:
+        self._sentinels.tick()
+        if (now := self._prober.now) < self._look_at:
+            return
+        self._look_at = now + 1
+        self._suspicion *= math.exp(-1 / FADE_S)
+        is_due = (self._suspicion > 1 / math.e) & (self._rests_until <= now)
+        # The pairs across a lossy link take turns, to see it end, and what else they lose.
+        for rows in filter(None, self._crossing.values()):
+            is_due[rows] = False
+            if self._tallied.isdisjoint(rows) and self._rests_until[rows].max() <= now:
+                self._begin(min(rows, key=self._rests_until.item))
+        due = np.flatnonzero(is_due)
+        for row in due[np.argsort(-self._suspicion[due])][: 4 * MOST_TALLIES].tolist():
+            self._begin(row)
+
+    def _watch(self, rows: Iterable[int]) -> None:
+        """At the last responder whose silence tells."""
+        it, now, placed = self._sentinels, self._prober.now, []
+        for row in rows:
+            way = self._ways[row]
+            for hop, address in reversed([*way.responders.items()][1:]):
+                is_target = hop == way.target
+                id = self._baseline.id(way.course.last if is_target else address)
+                is_tight = id == NONE or self._baseline.rate[id] < TIGHT_RATE
+                if not is_tight and self._limiting.get(address, 0.0) <= now:
+                    it.flow_hop[row], it.expected[row] = way.course.flow_hop.at(hop), id
+                    it.end[row] = End.REACHED if is_target else NONE
+                    placed.append(row)
+                    break
+        it.begin(np.array(placed, int))
+
+    def _miss(self, row: int) -> None:
+        if self._suspicion[row] <= 1 / math.e:
+            self._first_missed[row] = self._prober.now
+        self._suspicion[row] += 1
+        if row not in self._tallied:
+            self._sentinels.resume(row)
+
+    def _begin(self, row: int) -> None:
+        way = self._ways[row]
+        is_barred = any(_would_meet(way, self._ways[other]) for other in self._tallied)
+        if is_barred or len(self._tallied) >= MOST_TALLIES or row in self._tallied:
+            return
+        if all(self._askers[way.responders[hop]] < self._most_askers for hop in way.tail):
+            self._tallied.add(row)
+            self._prober.tasks.spawn(self._examine(row, self._claim(way, way.tail)))
+
+    def _claim(self, way: Way, hops: Iterable[int]) -> set[int]:
+        free = {hop for hop in hops if self._askers[way.responders[hop]] < self._most_askers}
+        self._askers.update(way.responders[hop] for hop in free)
+        return free
+
+    async def _examine(self, row: int, hops: set[int]) -> None:
+        way, rest_s = self._ways[row], 0.0
+        times = Times(0.0, self._first_missed.item(row) or self._prober.now)
+        try:
+            if self.of(row) or await self._loses_at_its_end(row, hops):
+                rest_s = REST_S * await self._locate(row, hops, times)
+        except Strayed:
+            rest_s = REST_S
+            for course in await self._asker.traces([way.course.flow_hop]):
+                if not course.is_lost:
+                    self._ways[row] = Way(course)
+                    self._find_crossing()
+        self._askers -= Counter(way.responders[hop] for hop in hops)
+        self._tallied.remove(row)
+        self._suspicion[row], self._rests_until[row] = 0, self._prober.now + rest_s
+        self._first_missed[row] = 0
+        self._watch([row])
+
+    def _counting(self, row: int) -> Counting:
+        """The pair's sentinel rests meanwhile."""
+        self._sentinels.due[row] = math.inf
+        return Counting(self._gate, self._asker, self._ways[row])
+
+    async def _loses_at_its_end(self, row: int, hops: set[int]) -> bool:
+        counting = self._counting(row)
+        for _ in range(TAIL_TURNS):
+            await counting.turn(hops)
+            heard = counting.tally.heard().values()
+            if sum(each.lost for each in heard) >= TAIL_LOSSES:
+                return True
+        if len(counting.tally.heard()) < len(hops):
+            raise Strayed
+        return False
+
+    async def _locate(self, row: int, hops: set[int], times: Times) -> bool:
+        """Ask all hops, until it is clear which links lose. Return whether any does."""
+        way, counting = self._ways[row], self._counting(row)
+        for turn in count(1):
+            hops |= self._claim(way, way.responders.keys() - hops)
+            await counting.turn(hops, seeks_second=True)
+            if turn < LEAST_TURNS or turn % 2:
+                continue
+            tally, is_last = counting.tally, turn >= MOST_TURNS
+            if (heard := tally.heard()).keys().isdisjoint(way.tail[-2:]):
+                raise Strayed
+            lossy = [*tally.lossy()]
+            is_late = is_last or self._prober.now > times.first_seen + PATIENCE_S
+            for each in lossy:
+                self._take(way, each, times, may_doubt=is_late)
+            named = [way.responders[hop] for it in lossy for hop in (it.far, *dict(it.rivals))]
+            pending = self._close(row, tally, named)
+            is_told = all(self._event_of(way, each) for each in lossy)
+            ends = [is_clean(it) for it in heard.values()][-2:]
+            if is_last or (is_told and not pending and (lossy or ends[-1])):
+                break
+            if not (lossy or pending) and ends[0] and not counting.second:
+                break
+        if not (lossy or self.of(row)):
+            for hop in reversed(heard):
+                if is_clean(heard[hop]) or hop not in way.tail:
+                    break
+                self._limiting[way.responders[hop]] = self._prober.now + LONG_REST_S
+        return bool(lossy or self.of(row))
+
+    def _event_of(self, way: Way, lossy: Lossy) -> Event | None:
+        """An open one that may be about it."""
+        fars = {text(way.responders[far]) for _, far in (lossy[:2], *lossy.rivals)}
+        for event in self._open.values():
+            if fars.intersection([event.far, *(each.far for each in event.alternatives)]):
+                return event
+        return None
+
+    def _take(self, way: Way, lossy: Lossy, times: Times, may_doubt: bool) -> None:
+        loss = round(lossy.loss, 3)
+        if known := self._event_of(way, lossy):
+            self._open[known.subject] = replace(known, loss=loss)
+            return
+        if lossy.rivals and not may_doubt:
+            return
+        link, *rivals = (
+            Link(*(text(way.responders[hop]) for hop in each))
+            for each in (lossy[:2], *lossy.rivals)
+        )
+        near, far = (way.course.ids[hop] for hop in lossy[:2])
+        touched = Touched(1, 1, 1)
+        if NONE not in (near, far):
+            wire = self._baseline.router.item(near), far
+            touched = self._impact.across([wire], [way.course.flow_hop])
+        subject = f"loss {link.near} {link.far}"
+        event = way.course.event(Kind.LOSS, subject, "lossy", times, self._prober.now, touched)
+        self._open[subject] = event = replace(
+            event, near=link.near, far=link.far, links=(link,), alternatives=(*rivals,), loss=loss
+        )
+        self._find_crossing()
+        self._emit(event)
+
+    def _close(self, row: int, tally: Tally, named: list[Address]) -> bool:
+        """End the events on its way whose loss has gone. Return whether any is undecided."""
+        way, heard, is_pending = self._ways[row], tally.heard(), False
+        for event in [self._open[it] for it, rows in self._crossing.items() if row in rows]:
+            fars = [parse(each.far) for each in (*event.links, *event.alternatives)]
+            if not {*fars}.isdisjoint(named):
+                continue
+            hops = [hop for hop, address in way.routers.items() if address in fars]
+            before = tally.before(hops[0])
+            usual = before.share
+            levels = (1 - (1 - usual) * (1 - it) for it in (USUAL, max(LOW, (event.loss or 0) / 2)))
+            past = [it for hop, it in heard.items() if hop >= hops[-1]]
+            clean, lossy = levels
+            runs = (pooled(past[: n + 1]) for n in range(len(past)))
+            if any(is_clean(each, clean, lossy, ENDED) for each in (*past, *runs)):
+                now = self._prober.now
+                del self._open[event.subject], self._crossing[event.subject]
+                self._emit(
+                    replace(way.course.sequel(event, Kind.LOSS, Times(0, now), now), loss=0.0)
+                )
+            elif pooled(past).excess_over(before) < ENDED:
+                is_pending = True
+        return is_pending
+
+    def _find_crossing(self) -> None:
+        self._crossing = {}
+        for subject, event in self._open.items():
+            far = parse(event.far or "::")
+            rows = (row for row, way in enumerate(self._ways) if far in way.routers.values())
+            self._crossing[subject] = [row for row in rows if self._ways[row].hop_into(event)]
+
+
+def _would_meet(one: Way, other: Way) -> bool:
+    """Two tallies of one vantage could exceed a limit for each source. At the last responders of
+    either, that would look like loss."""
+    if one.course.flow_hop.vantage != other.course.flow_hop.vantage:
+        return False
+    pairs = (one, other), (other, one)
+    return any(a.responders[hop] in b.responders.values() for a, b in pairs for hop in a.tail)
