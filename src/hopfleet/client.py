@@ -285,13 +285,22 @@ class Client:
         return [(each.vantage, each.prefix) for each in found]
 
     def events(
-        self, after: int = 0, since: float = 0.0, *, follow: bool = False
+        self,
+        after: int = 0,
+        since: float = 0.0,
+        *,
+        follow: bool = False,
+        router: str = "",
+        prefix: str = "",
+        asn: int = 0,
     ) -> Iterator[Event]:
         """Those with an id above `after` that were confirmed `since` a Unix time, oldest first.
 
-        With `follow`, it then yields each new one, for ever and through any outage.
+        With `follow`, it then yields each new one, for ever and through any outage. The
+        last three keep only those at a router, on paths to a prefix, and in or toward an AS.
         """
-        return read_events(self.event_page, Query(after, since), follow=follow)
+        query = Query(after, since, router=router, prefix=prefix, asn=asn)
+        return read_events(self.event_page, query, follow=follow)
 
     def event_page(self, query: Query, wait_s: float = 0.0) -> Page:
         asked = urlencode(msgspec.structs.asdict(query) | {"wait": wait_s})

@@ -82,6 +82,7 @@ class LiveHop(msgspec.Struct):
     name: str | None = None  # in the inventory
     asn: int | None = None
     unmapped: bool = False  # its router is not on the map's path
+    label: str | None = None  # in the inventory
     # Only with a count. `rtt_ms` is then the least.
     sent: int | None = None
     received: int | None = None

@@ -2,6 +2,7 @@
 
 import time
 from contextlib import suppress
+from operator import attrgetter
 from typing import Annotated, TypeAlias
 
 import msgspec
@@ -9,9 +10,11 @@ from aiohttp import web
 from msgspec import Meta
 
 from hopfleet.api.calls import Call, Routes
-from hopfleet.core.errors import InputError
+from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.events import Event
+from hopfleet.events import filtering
 from hopfleet.events.log import MAX_PAGE, Page, Query
+from hopfleet.inputs.fields import MAX_ASN
 
 MAX_WAIT_S = 60.0
 STREAM_S = 3600.0  # and then the reader connects again, with a token that is still good
@@ -30,14 +33,37 @@ async def events(
     since: Annotated[float, Meta(ge=0, description="Only those confirmed since, Unix time.")] = 0,
     limit: Annotated[int, Meta(ge=0, le=MAX_PAGE)] = MAX_PAGE,
     wait: Annotated[float, Meta(ge=0, le=MAX_WAIT_S, description="Seconds, for a first.")] = 0,
+    router: Annotated[str, Meta(description="Only at this router, address or block.")] = "",
+    prefix: Annotated[str, Meta(description="Only on paths to this address or prefix.")] = "",
+    asn: Annotated[int, Meta(ge=0, le=MAX_ASN, description="Only in or toward this AS.")] = 0,
 ) -> Page:
     """Changes of the network, oldest first."""
-    page = await call.feed.page(query := Query(after, since, limit))
+    page = await _page(call, query := Query(after, since, limit, router, prefix, asn))
     if page.events or not wait:
         return page
     async with call.feed.seat():
         await call.feed.wait(max(after, page.latest), wait)
-    return await call.feed.page(query)
+    return await _page(call, query)
+
+
+async def _page(call: Call, query: Query) -> Page:
+    if not query.is_filtered:
+        return await call.feed.page(query)
+    page, kept = await call.feed.page(Query(limit=0)), await call.library.versions()
+    events, is_whole = await call.feed.latest()
+    if not is_whole:
+        raise HopfleetError("no leader answers, so some events may be missing")
+    if kept:
+        latest = (await call.library.latest()).version
+        await call.library.ask(lambda map_: filtering.check(query, map_), latest)
+    events = [each for each in events if each.id > query.after and each.confirmed >= query.since]
+    for version, some in filtering.by_map(events, kept).items():
+        if version:
+            page.events += await call.library.ask(filtering.concerning, version, some, query)
+        else:
+            page.events += filtering.concerning(None, some, query)
+    page.events = sorted(page.events, key=attrgetter("id"))[: query.limit]
+    return page
 
 
 @route("/v1/events/{id:[0-9]{1,12}}")

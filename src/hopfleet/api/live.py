@@ -117,6 +117,7 @@ def beside_map(
     for hop in trace.hops:
         if interface := known.get(hop.address or ""):
             hop.router, hop.name, hop.asn = interface.router, interface.name, interface.router_asn
+            hop.label = interface.label
         hop.asn = hop.asn or origins.get(hop.address or "") or None
     if route is None:
         return trace

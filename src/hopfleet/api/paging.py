@@ -25,11 +25,11 @@ def _lists(answer: object) -> list[list[Any]]:
     match answer:
         case answers.Traffic(sole=sole, way_round=way_round):
             parts = sole, *astuple(way_round)
-            own: list[list[Any]] = [answer.vantages, answer.prefixes]
+            own: list[list[Any]] = [answer.vantages, answer.prefixes, answer.origins]
             own += [answer.stranded] if isinstance(answer, answers.Drain) else []
             return own + [each for part in parts for each in _lists(part)]
         case answers.Users():
-            return [answer.vantages, answer.prefixes]
+            return [answer.vantages, answer.prefixes, answer.origins]
         case answers.Diff():
             links = (each for each in astuple(answer) if isinstance(each, answers.LinkChanges))
             return [

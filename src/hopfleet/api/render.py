@@ -10,7 +10,7 @@ from hopfleet.maps.render import basis, milliseconds, source, table, unreachable
 
 USUAL_LOSS = 0.01
 
-_TIMES = "least", "median", "worst"
+_COUNTED = "replies", "loss", "forward", *(f"{it:>9}" for it in ("least", "median", "worst"))
 _CHANGES = {
     "path": "on another path",
     "branch": "on another branch",
@@ -22,19 +22,6 @@ _CHANGES = {
 def live_trace(trace: LiveTrace) -> Iterator[str]:
     yield f"{trace.vantage} to {trace.target}"
     is_counted = any(hop.sent for hop in trace.hops)
-    headings = (
-        "",
-        "",
-        "",
-        "",
-        "replies",
-        "loss",
-        "forward",
-        *(f"{it:>9}" for it in _TIMES),
-        "",
-        "",
-        "",
-    )
     rows = [
         (
             f"{hop.hop:2}",
@@ -46,10 +33,11 @@ def live_trace(trace: LiveTrace) -> Iterator[str]:
             " ".join(f"MPLS {label}" for label in hop.mpls_labels),
             _remark(hop, trace.target),
             "not on the mapped path" * hop.unmapped,
+            hop.label,
         )
         for hop in trace.hops
     ]
-    yield from table([headings] * is_counted + rows)
+    yield from table([(*[""] * 4, *_COUNTED, *[""] * 4)] * is_counted + rows)
     yield from _losses(trace) if is_counted else ()
     if trace.ending:
         turn = f" through hops {trace.loop[0]} to {trace.loop[-1]}" if trace.loop else ""

@@ -34,6 +34,16 @@ def events(
             show_default=False,
         ),
     ] = "0",
+    router: Annotated[
+        str, typer.Option(help="Only at this router, address or block.", show_default=False)
+    ] = "",
+    prefix: Annotated[
+        str, typer.Option(help="Only on paths to this address or prefix.", show_default=False)
+    ] = "",
+    asn: Annotated[
+        str,
+        typer.Option("--as", metavar="ASN", help="Only in or toward this AS.", show_default=False),
+    ] = "",
     state: SavedStateDir = None,
     config: ConfigFile = None,
     api: Apis = None,
@@ -41,21 +51,28 @@ def events(
     as_json: AsJson = False,
 ) -> None:
     """List the changes of the network that monitoring has found, oldest first."""
+    from msgspec.structs import replace
+
     from hopfleet.events import render
     from hopfleet.events.log import Query
     from hopfleet.events.reading import read_events
+    from hopfleet.inputs.fields import parse_asn
 
     if not (state or config or api):
         raise InputError("name the fleet with --config, --state or --api")
     source = Source(None, state, config, api, credentials)
-    if id and (follow or since != "0"):
-        raise InputError("an event's id does not go with --follow or --since")
+    if id and (follow or since != "0" or router or prefix or asn):
+        raise InputError("an event's id does not go with --follow or --since, or with a filter")
     if id:
         found = [each for each in source.event_page(Query(id - 1, limit=1)).events if each.id == id]
         if not found:
             raise InputError(f"event {id} has not happened, or is no longer kept")
         return show(found, as_json, render.in_full)
     query = Query(int(since)) if since.isdecimal() else Query(since=max(_moment(since), 0))
+    try:
+        query = replace(query, router=router, prefix=prefix, asn=parse_asn(asn))
+    except ValueError as error:
+        raise InputError(f"--as: {error}") from None
     warn = partial(print, "hopfleet:", file=sys.stderr)
     with suppress(HopfleetError):  # the next question complains
         if not source.event_page(Query(limit=0)).monitoring and source.client:

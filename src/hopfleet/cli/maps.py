@@ -27,6 +27,7 @@ app = typer.Typer()
 _SUBJECT = "An inventory name or any of its addresses; or an AS, as AS64500; or a block."
 Limit = Annotated[int, typer.Option(min=0, help="The most entries to show in each list.")]
 Exact = Annotated[bool, typer.Option("--exact", help="Never sample, however large the map.")]
+By = Annotated[Literal["prefix", "origin"], typer.Option(help="How the targets are listed.")]
 Pairs = Annotated[
     Path | None,
     typer.Option(metavar="FILE", help="A CSV file with the columns vantage and prefix."),
@@ -123,6 +124,7 @@ def crossing(
     ] = None,
     limit: Limit = 20,
     exact: Exact = False,
+    by: By = "prefix",
     as_json: AsJson = False,
 ) -> None:
     """Show what crosses a router, an AS or a link, and what has no other way."""
@@ -133,7 +135,7 @@ def crossing(
         answer = source.ask(through_router, router, limit, exact=exact)
     else:
         answer = source.ask(through_link, router, far, limit, exact=exact)
-    show([answer], as_json, render.traffic)
+    show([answer], as_json, lambda it: render.traffic(it, by == "origin"))
 
 
 @app.command()
@@ -150,6 +152,7 @@ def drain(
         typer.Option(metavar="FILE", help="Write all pairs with no other known way here, as CSV."),
     ] = None,
     limit: Limit = 20,
+    by: By = "prefix",
     as_json: AsJson = False,
 ) -> None:
     """Show exactly what draining several routers and links at once would touch, and cut off."""
@@ -180,7 +183,7 @@ def drain(
     if out == Path("-"):
         print(*render.doubts(answer), sep="\n", file=sys.stderr)
     else:
-        show([answer], as_json, render.drain)
+        show([answer], as_json, lambda it: render.drain(it, by == "origin"))
 
 
 @app.command()

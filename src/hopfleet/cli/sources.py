@@ -108,7 +108,9 @@ class Source:
 
     def event_page(self, query: "Query", wait_s: float = 0.0) -> "Page":
         """A map's directory has none."""
-        from hopfleet.events.log import Page
+        from msgspec.structs import replace
+
+        from hopfleet.events.log import MAX_KEPT, Page
 
         if self.client:
             return self.client.event_page(query, wait_s)
@@ -116,7 +118,21 @@ class Source:
             return Page()
         from hopfleet.coordinator.config import kept_events
 
-        return kept_events(self.state).page(query)
+        if not query.is_filtered:
+            return kept_events(self.state).page(query)
+        from hopfleet.events import filtering
+        from hopfleet.maps.reader import Map
+
+        page = kept_events(self.state).page(replace(query, limit=MAX_KEPT))
+        filtering.check(query, self.open(lazy=True))
+        found = [
+            event
+            for version, some in filtering.by_map(page.events, self.kept.versions()).items()
+            for event in filtering.concerning(
+                Map(self.kept.directory(version), lazy=True), some, query
+            )
+        ]
+        return replace(page, events=sorted(found, key=lambda it: it.id)[: query.limit])
 
     def open(self, lazy: bool = False) -> "Map":
         from hopfleet.maps.reader import Map

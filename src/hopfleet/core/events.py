@@ -102,6 +102,14 @@ class Event(msgspec.Struct, frozen=True, kw_only=True):
     links: tuple[Link, ...] = ()  # of a link: in both directions; of a router: all of them
     alternatives: tuple[Link, ...] = ()  # whose failure would give the same packets
     loss: float | None = None  # of a lossy link: the share of round trips across it that it drops
+    routers: dict[str, str] = {}  # the listed names of the addresses that it mentions
+    labels: dict[str, str] = {}  # of those addresses, and of its vantages, prefixes and origins
+
+    @property
+    def places(self) -> set[str]:
+        """The addresses at which it may have happened."""
+        ends = (end for it in self.links + self.alternatives for end in (it.near, it.far))
+        return {*filter(None, (self.near, self.far, *ends))}
 
     @property
     def is_outage(self) -> bool:

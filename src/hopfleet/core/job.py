@@ -145,6 +145,7 @@ class Job:
     departed: tuple[int, ...] = ()  # the vantages that the inputs no longer name
     withdrawn: tuple[tuple[int, Prefix], ...] = ()  # watched from that vantage, but in no target
     blocklist_edition: Edition = field(default_factory=Edition)
+    labels: bytes = b""  # as `core.labels` packs them
 
     def without_targets(self) -> Job:
         """For one shard that only serves others' needs, such as live traces."""

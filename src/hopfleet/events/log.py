@@ -39,6 +39,14 @@ class Query(msgspec.Struct, frozen=True):
     after: int = 0  # an id
     since: float = 0.0  # the earliest time of confirmation
     limit: int = MAX_PAGE
+    # These take a map, so the log leaves them to `filtering`.
+    router: str = ""
+    prefix: str = ""
+    asn: int = 0
+
+    @property
+    def is_filtered(self) -> bool:
+        return bool(self.router or self.prefix or self.asn)
 
 
 class EventLog(msgspec.Struct):

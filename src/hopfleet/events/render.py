@@ -1,24 +1,24 @@
 """Events in words."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from datetime import UTC, datetime
 from itertools import zip_longest
 
-from hopfleet.core.events import Event, Kind, Link
+from hopfleet.core.events import Event, Kind
 from hopfleet.maps.answers import DetailedRoute
-from hopfleet.maps.render import table
+from hopfleet.maps.render import noted, table
 
 
 def headline(event: Event) -> str:
-    subject = event.prefix or (f"AS{event.asn}" if event.asn else "traffic")
-    subject += f" from {event.vantage}" * bool(event.vantage)
-    link = " > ".join(filter(None, (event.near, event.far)))
+    subject = _labelled(event, event.prefix or (f"AS{event.asn}" if event.asn else "traffic"))
+    subject += f" from {_labelled(event, event.vantage)}" if event.vantage else ""
+    link = _link(event, event.near, event.far)
     place = f" at {link}" * bool(link)
     idle = ", or has lost its flows to a better route" * event.may_be_idle
     match event.kind:
         case Kind.LINK_DOWN:
             text = f"link {link} is down{idle}"
-            text += f"; or else {_some(event.alternatives)} is down" if event.alternatives else ""
+            text += f"; or else {_alternatives(event)} is down" if event.alternatives else ""
         case Kind.LINK_UNUSED:
             text = f"link {link} works, but its flows have left it"
         case Kind.LINK_UP:
@@ -32,7 +32,7 @@ def headline(event: Event) -> str:
         case Kind.UNREACHABLE:
             is_vague = event.state.startswith("partly") and not (event.prefix or event.vantage)
             text = f"{subject} is {'partly ' * is_vague}unreachable"
-            text += f" beyond {event.near}" * bool(event.near)
+            text += f" beyond {_link(event, event.near, None)}" * bool(event.near)
         case Kind.REACHABLE:
             text = f"{subject} is reachable again"
         case Kind.LATENCY:
@@ -40,16 +40,29 @@ def headline(event: Event) -> str:
             text = f"round trip of {subject}{place} went from {before:.1f} to {after:.1f} ms"
         case Kind.LOSS if event.state:
             text = f"link {link} loses {event.loss or 0:.0%} of round trips"
-            text += f"; or else {_some(event.alternatives)} does" if event.alternatives else ""
+            text += f"; or else {_alternatives(event)} does" if event.alternatives else ""
         case Kind.LOSS:
             text = f"link {link} has stopped losing packets"
     return text + ", and is flapping" * event.flapping
 
 
-def _some(links: Sequence[Link]) -> str:
-    return f"{links[0].near} > {links[0].far}" + f" or one of {len(links) - 1} more" * (
-        len(links) > 1
-    )
+def _labelled(event: Event, key: str) -> str:
+    return noted(key, event.labels.get(key))
+
+
+def _link(event: Event, near: str | None, far: str | None) -> str:
+    """The near address is the one by which a flow entered its router, so only the far one's label
+    is the link's."""
+    ends = [event.routers.get(near, near)] if near else []
+    if far:
+        name = event.routers.get(far)
+        ends.append(noted(name or far, name and far, event.labels.get(far)))
+    return " > ".join(ends)
+
+
+def _alternatives(event: Event) -> str:
+    first, *others = event.alternatives
+    return _link(event, first.near, first.far) + f" or one of {len(others)} more" * bool(others)
 
 
 def moment(unix_time: float) -> str:
@@ -76,12 +89,19 @@ def in_full(event: Event) -> Iterator[str]:
         f"last normal {moment(event.last_normal)}, confirmed {moment(event.confirmed)}",
         f"vantages: {event.vantages:,}, prefixes: {event.prefixes:,}, by map {event.map}",
     ]
-    lines += (f"link {each.near} > {each.far}" for each in event.links)
-    lines += (f"or else {each.near} > {each.far}" for each in event.alternatives)
+    lines += (f"link {_link(event, each.near, each.far)}" for each in event.links)
+    lines += (f"or else {_link(event, each.near, each.far)}" for each in event.alternatives)
+    lines += ["origins: " + ", ".join(_labelled(event, f"AS{it}") for it in event.asns)] * bool(
+        event.asns
+    )
     if example := event.example:
-        lines.append(f"{example.vantage} to {example.target} in {example.prefix}:")
+        start, end = (_labelled(event, each) for each in (example.vantage, example.prefix))
+        lines.append(f"{start} to {example.target} in {end}:")
         # A round asks few hops of one flow, so a gap in the earlier path need be no silence.
-        ways = [each or "?" for each in example.before], [each or "*" for each in example.after]
+        ways = (
+            [noted(each, event.routers.get(each)) if each else gap for each in way]
+            for way, gap in ((example.before, "?"), (example.after, "*"))
+        )
         rows = [(f"{n:3}", *both) for n, both in enumerate(zip_longest(*ways, fillvalue=""), 1)]
         lines += table([("hop", "before", "after"), *rows])
     yield from (f"      {each}" for each in lines)

@@ -22,7 +22,8 @@ class Webhook:
 
     async def post(self, event: Event) -> None:
         """Raise HopfleetError unless it is taken. The URL may be a secret, so none names it."""
-        body = msgspec.json.encode(msgspec.structs.asdict(event) | {"text": headline(event)})
+        text = headline(event).replace("<", "&lt;")  # or a label could call a whole channel
+        body = msgspec.json.encode(msgspec.structs.asdict(event) | {"text": text})
         # With the time, since a fleet that was put back to a backup gives out its ids again.
         name, now = f"event_{event.id}_{event.confirmed:.0f}", f"{time.time():.0f}"
         signed = f"{name}.{now}.".encode() + body

@@ -6,6 +6,7 @@ What a reader skips, it counts in a warning on this package's logger.
 from pathlib import Path
 
 from hopfleet.core.job import Job, Origins, Settings
+from hopfleet.core.labels import pack
 from hopfleet.inputs.fields import parse_prefix
 from hopfleet.inputs.network import read_inventory, read_vantages
 from hopfleet.inputs.pairs import PairList, parse_pairs, read_pairs
@@ -39,10 +40,21 @@ def load_job(
 ) -> Job:
     """Read the small files first, so that a mistake in one shows at once."""
     settings = settings or Settings()
-    fleet = read_vantages(vantages)
-    inventory = read_inventory(routers, settings.budget) if routers else ()
+    labels: dict[str, str] = {}
+    fleet = read_vantages(vantages, labels)
+    inventory = read_inventory(routers, settings.budget, labels) if routers else ()
     blocked = read_blocklist(blocklist) if blocklist else ()
-    wanted = read_targets(targets, blocked, settings.own_asn)
-    watched, withdrawn = read_watched(watch, fleet, wanted) if watch else WatchList()
+    wanted = read_targets(targets, blocked, settings.own_asn, labels)
+    watched, withdrawn = read_watched(watch, fleet, wanted, labels) if watch else WatchList()
     routes = read_origins(origins, settings.own_asn) if origins else Origins()
-    return Job(wanted, fleet, inventory, blocked, settings, watched, routes, withdrawn=withdrawn)
+    return Job(
+        wanted,
+        fleet,
+        inventory,
+        blocked,
+        settings,
+        watched,
+        routes,
+        withdrawn=withdrawn,
+        labels=pack(labels),
+    )

@@ -65,7 +65,10 @@ def skip_ipv4(source: Source, cells: Sequence[str]) -> None:
 
 def parse_prefix(text: str) -> Prefix:
     """A prefix with its host bits cleared, or an address as a /128."""
-    address, length = split_prefix(text)
+    return masked(*split_prefix(text))
+
+
+def masked(address: Address, length: int) -> Prefix:
     host_bits = 128 - length
     return Prefix((int.from_bytes(address) >> host_bits << host_bits).to_bytes(16), length)
 

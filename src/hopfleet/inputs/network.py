@@ -9,6 +9,7 @@ from hopfleet.core import addresses
 from hopfleet.core.addresses import Address
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Budget, Prefix, Router, Vantage
+from hopfleet.core.labels import vantage_key
 from hopfleet.inputs.fields import (
     IPv4Error,
     parse_name,
@@ -46,15 +47,16 @@ _INVENTORY_SPARE = (
 # Headings of an export from an address database, which has every address that is in use anywhere.
 _EXPORTED = {"parent", "device/vm", "assigned", "interface", "vrf", "role", "tenant", "dns name"}
 _EXPORTED |= {"ip addresses", "ifname", "port id", "ipv6 prefixlen", "ipv6 compressed"}
+_LABELS = ("interface", "ifname"), ("label", "description", "ifalias")
 _LISTED = re.compile(r"[^\s,;|]+")  # one of several values in a cell
 _LIMIT_WORD = re.compile(r"rate|pps|limit|burst")
 _GATEWAY = re.compile(r"(\[[0-9a-f:.]+\]|[\w.-]+):(\d{1,5})", re.ASCII | re.IGNORECASE)
 
 
-def read_vantages(path: Path) -> tuple[Vantage, ...]:
+def read_vantages(path: Path, labels: dict[str, str] | None = None) -> tuple[Vantage, ...]:
     by_name: dict[str, Vantage] = {}
     by_address: dict[Address, Vantage] = {}
-    with opened(path) as source:
+    with opened(path, labels) as source:
         table = Table(source, _VANTAGES, ("name", "address"), spare=[{"name": ("hostname",)}])
         for name, address, gateway in table.rows():
             vantage = Vantage(_vantage_name(name), split_prefix(address)[0], _gateway(gateway))
@@ -62,6 +64,7 @@ def read_vantages(path: Path) -> tuple[Vantage, ...]:
                 raise ValueError(f"vantage {vantage.name!r} is listed again with other values")
             if (other := by_address.setdefault(vantage.address, vantage)) != vantage:
                 raise ValueError(f"vantage {other.name!r} already has {address.strip()}")
+            source.label(vantage_key(vantage.name), table.label("label"))
             if len(by_name) > MAX_VANTAGES:
                 raise ValueError(f"more than {MAX_VANTAGES:,} vantages")
     if not by_name:
@@ -84,7 +87,9 @@ def _gateway(text: str) -> str | None:
     return text or None
 
 
-def read_inventory(path: Path, default: Budget | None = None) -> tuple[Router, ...]:
+def read_inventory(
+    path: Path, default: Budget | None = None, labels: dict[str, str] | None = None
+) -> tuple[Router, ...]:
     """A router's rate and burst may stand in any of its rows. Without them it gets `default`."""
     default = default or Budget()
     owners: dict[Address, str] = {}
@@ -96,14 +101,15 @@ def read_inventory(path: Path, default: Budget | None = None) -> tuple[Router, .
     before: dict[str, dict[str, int]] = {}  # with their lines
     shared: dict[Address, dict[str, int]] = {}  # the same, for the further routers that have one
     bare: dict[str, int] = {}  # and for routers with a row that has no address
-    with opened(path) as source:
+    with opened(path, labels) as source:
         table = Table(source, _INVENTORY, ("router", "address"), spare=_INVENTORY_SPARE)
         is_export = not _EXPORTED.isdisjoint(table.header)
         # A limit under another heading would be replaced by the default, and then overrun.
-        for heading in table.ignored if -1 in table.places[:4] else ():
+        ignored = [each for each in table.ignored if each != "label"]
+        for heading in ignored if -1 in table.places[:4] else ():
             if _LIMIT_WORD.search(heading):
                 raise ValueError(f"name the column {heading!r} rate or burst, or unlike both")
-            source.notes[f"columns not read as rate or burst ({', '.join(table.ignored)})"] += 1
+            source.notes[f"columns not read as rate or burst ({', '.join(ignored)})"] += 1
         for cell, text, rate, burst, toward, after, apart in table.rows():
             if is_export and not (cell + rate + burst).strip() and _is_unassigned(table):
                 source.notes["addresses skipped that belong to no device"] += 1
@@ -129,7 +135,10 @@ def read_inventory(path: Path, default: Budget | None = None) -> tuple[Router, .
                 source.notes["rows without an address skipped"] += 1
                 bare.setdefault(name, source.position)
                 continue
+            label = ": ".join(filter(None, (table.label(*each) for each in _LABELS)))
             for address in _interfaces(text, source, table):
+                if label:
+                    source.label(addresses.text(address), label)
                 if (owner := owners.setdefault(address, name)) != name:
                     if not is_export:
                         raise ValueError(f"router {owner!r} already has {addresses.text(address)}")

@@ -19,6 +19,7 @@ from hopfleet.inputs.fields import (
     LENGTHS,
     MENTION,
     IPv4Error,
+    masked,
     parse_asn,
     parse_prefix,
     quote,
@@ -149,7 +150,8 @@ def read_listing(source: Source, *, blocks: bool = False, own_asn: int = 0) -> L
     else:
         table = Table(source, _COLUMNS, ("prefix",), or_else=("address",))
         rows = _rows(source, table, entries, own_asn)
-        if blocks:
+        is_labelled = source.labels is not None and "label" in table.header
+        if blocks or is_labelled:
             source.shortcut = None
         for cells, whole in rows:
             try:
@@ -159,6 +161,8 @@ def read_listing(source: Source, *, blocks: bool = False, own_asn: int = 0) -> L
                 continue
             if blocks:
                 _check_block(entries.last, cells, whole, table)
+            if is_labelled and (label := table.label("label")):
+                source.label(str(masked(*entries.last)), label)
 
     written = np.frombuffer(entries.networks, np.uint8).reshape(-1, 16)
     lengths = np.frombuffer(entries.lengths, np.uint8)

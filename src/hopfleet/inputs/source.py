@@ -9,6 +9,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from hopfleet.core.errors import HopfleetError, InputError
+from hopfleet.core.labels import MAX_LABELS
 from hopfleet.inputs.archives import unpacked
 
 BLOCK = 1 << 15  # characters read at a time, and then the rest of the line
@@ -20,7 +21,10 @@ log = logging.getLogger(__package__)
 class Source:
     """`position` is the number of the line, or of the binary record, being read."""
 
-    def __init__(self, path: Path, stream: io.BufferedReader) -> None:
+    def __init__(
+        self, path: Path, stream: io.BufferedReader, labels: dict[str, str] | None = None
+    ) -> None:
+        self.labels = labels  # to which the file's are added, if they are wanted
         self.path = path
         self.stream = stream
         self.unit = "line"
@@ -49,17 +53,24 @@ class Source:
                             yield line
                 done += block.count("\n")
 
+    def label(self, key: str, label: str) -> None:
+        """The first stands."""
+        if label and self.labels is not None:
+            self.labels.setdefault(key, label)
+            if len(self.labels) > MAX_LABELS:
+                raise ValueError(f"more than {MAX_LABELS:,} labels")
+
     def error(self, cause: object) -> InputError:
         place = f", {self.unit} {self.position}" if self.position else ""
         return InputError(f"{self.path}{place}: {cause}")
 
 
 @contextmanager
-def opened(path: Path) -> Iterator[Source]:
+def opened(path: Path, labels: dict[str, str] | None = None) -> Iterator[Source]:
     """Open a plain or compressed file. A ValueError is blamed on the current position."""
     try:
         with unpacked(path) as stream:
-            source = Source(path, stream)
+            source = Source(path, stream, labels)
             try:
                 yield source
             except ValueError as error:

@@ -10,6 +10,7 @@ from itertools import chain
 from operator import itemgetter
 from typing import TypeAlias
 
+from hopfleet.core.labels import tidied
 from hopfleet.inputs.fields import IPV6, quote
 from hopfleet.inputs.source import MAX_LINE, Source
 
@@ -69,6 +70,11 @@ class Table:
     @property
     def ignored(self) -> list[str]:
         return [name for at, name in enumerate(self.header) if name and at not in self._read]
+
+    def label(self, *headings: str) -> str:
+        """The latest row's first cell under one of these that is not empty."""
+        cells = (self.cells[self.header.index(each)] for each in headings if each in self.header)
+        return next(filter(None, map(tidied, cells)), "")
 
     def unread(self) -> Iterator[tuple[str, str]]:
         """The latest row's ignored cells, after their headings. A data frame's index is none."""

@@ -34,9 +34,15 @@ def read_blocklist(path: Path) -> tuple[Prefix, ...]:
     return tuple(Prefix(network, length) for network, length in sorted(set(pairs)))
 
 
-def read_targets(path: Path, blocklist: Sequence[Prefix] = (), own_asn: int = 0) -> Targets:
+def read_targets(
+    path: Path,
+    blocklist: Sequence[Prefix] = (),
+    own_asn: int = 0,
+    labels: dict[str, str] | None = None,
+) -> Targets:
     """Blocked targets stay, so that the map can list them as unfinished."""
-    with opened(path) as source:
+    own: dict[str, str] = {}
+    with opened(path, None if labels is None else own) as source:
         listing = read_listing(source, own_asn=own_asn)
         routable = np.flatnonzero(~UNROUTABLE.covers(listing.network))
         distinct = _distinct(listing, routable)
@@ -46,7 +52,22 @@ def read_targets(path: Path, blocklist: Sequence[Prefix] = (), own_asn: int = 0)
             source.notes["duplicates merged"] = duplicates
     if not len(distinct.length):
         raise InputError(f"{path}: no IPv6 targets")
+    if labels is not None and own:
+        labels |= own | _origin_labels(distinct, own)
     return _aim(distinct, blocklist)
+
+
+def _origin_labels(targets: Listing, labels: dict[str, str]) -> dict[str, str]:
+    """An origin has the label that all its targets share."""
+    found: dict[int, str] = {}
+    rows = zip(
+        map(bytes, targets.network), targets.length.tolist(), targets.asn.tolist(), strict=True
+    )
+    for network, length, asn in rows:
+        if found.get(asn) != "":
+            label = labels.get(str(Prefix(network, length)), "")
+            found[asn] = label if found.get(asn, label) == label else ""
+    return {f"AS{asn}": label for asn, label in found.items() if asn}
 
 
 def read_origins(path: Path, own_asn: int = 0) -> Origins:

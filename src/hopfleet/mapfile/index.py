@@ -102,6 +102,7 @@ class Fleet(msgspec.Struct):
     origins: Origins = Origins()
     tables: tuple[str, ...] = ()  # those of the index's optional tables that the map has
     withdrawn: tuple[tuple[int, Prefix], ...] = ()
+    labels: bytes = b""
 
 
 @dataclass(frozen=True)
@@ -689,6 +690,7 @@ def write_fleet(map_dir: Path, job: Job) -> None:
         job.origins,
         _OPTIONAL,
         job.withdrawn,
+        job.labels,
     )
     (map_dir / INDEX).mkdir(exist_ok=True)
     (map_dir / INDEX / FLEET).write_bytes(msgspec.msgpack.encode(fleet))

@@ -56,6 +56,7 @@ class Interface(msgspec.Struct):
     name: str | None  # in the inventory
     asn: int | None  # its origin in the round's routing table, or else among the targets
     router_asn: int | None = None  # the AS that operates its router, as inferred
+    label: str | None = None  # the inventory's, with the interface's name
 
 
 class Measurement(msgspec.Struct):
@@ -109,6 +110,8 @@ class DetailedRoute(msgspec.Struct):
     map: int = 0
     partial: bool = False
     events_unknown: bool = False  # no leader has answered, so `events` may lack some
+    label: str | None = None  # the watch list's, or else the target's
+    vantage_label: str | None = None
 
 
 class Link(msgspec.Struct):
@@ -136,9 +139,17 @@ class Neighbourhood(msgspec.Struct):
 class Share(msgspec.Struct):
     name: str  # of a vantage or a prefix
     pairs: int
+    label: str | None = None
 
 
-class Users(msgspec.Struct):
+class OriginShare(msgspec.Struct):
+    asn: int | None  # null for all targets of no known origin
+    pairs: int
+    prefixes: int
+    label: str | None = None  # that all its targets share
+
+
+class Users(msgspec.Struct, kw_only=True):
     """Some (vantage, prefix) pairs."""
 
     pairs: int
@@ -147,6 +158,8 @@ class Users(msgspec.Struct):
     prefix_count: int
     vantages: list[Share]  # busiest first
     prefixes: list[Share]
+    origin_count: int = 0
+    origins: list[OriginShare] = []  # those prefixes, by origin
 
 
 class WayRound(msgspec.Struct):

@@ -66,7 +66,7 @@ def detailed_route(map_: Map, vantage: str, target: str, explain: bool = False) 
         is_borrowed = not is_own_unkept(map_, source, prefix, hops)
     return DetailedRoute(
         vantage,
-        prefix=map_.prefix_texts(np.array([prefix]))[0],
+        prefix=(name := map_.prefix_texts(np.array([prefix]))[0]),
         asn=int(map_.announcements.of_targets(np.array([prefix]))[0]) or None,
         status="traced" if is_traced(prefixes.ending[prefix]) else "unfinished",
         ending=ending_word(own_end.ending, map_.manifest.cancelled),
@@ -78,6 +78,8 @@ def detailed_route(map_: Map, vantage: str, target: str, explain: bool = False) 
         borrowed=is_borrowed,
         basis=pair_bases(index, np.array([source]), np.array([prefix]))[0],
         candidates=map_.texts(candidates_of(index.bases, prefix)),
+        label=map_.labels.of_pair(vantage, name),
+        vantage_label=map_.labels.of_vantage(vantage),
         **map_.source,
     )
 

@@ -23,6 +23,7 @@ from hopfleet.core.arrays import (
 )
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Job, Prefix
+from hopfleet.core.labels import Labels
 from hopfleet.core.prefix_table import MASKS, PrefixTable, keys_of
 from hopfleet.core.pruning import HOPS, PRUNED
 from hopfleet.evidence.sightings import link_key
@@ -64,6 +65,7 @@ class Map:
         self.index = replace(index, addresses=with_listed_locals(index.addresses, fleet.inventory))
         self.vantages, self.inventory = fleet.vantages, fleet.inventory
         self.settings, self.watched, self.withdrawn = fleet.settings, fleet.watched, fleet.withdrawn
+        self.labels = Labels(fleet.labels)
         self._targets = PrefixTable(self.index.prefixes.key, self.index.prefixes.order)
         self.announcements = Announcements(self.index, fleet.origins)
         self.vantage_ids = {vantage.name: n for n, vantage in enumerate(self.vantages)}
@@ -279,6 +281,8 @@ class Map:
             owners.tolist(),
         )
         return [
-            Interface(address, name or lowest, name, asn or None, owner or None)
+            Interface(
+                address, name or lowest, name, asn or None, owner or None, self.labels.get(address)
+            )
             for address, lowest, name, asn, owner in zip(*columns, strict=True)
         ]

@@ -18,6 +18,10 @@ def table(rows: Iterable[Sequence[object]], indent: str = "  ") -> Iterator[str]
         yield (indent + "  ".join(padded)).rstrip()
 
 
+def noted(name: str, *notes: str | None) -> str:
+    return f"{name} ({', '.join(filter(None, notes))})" if any(notes) else name
+
+
 def _as(number: int | None) -> str | None:
     return f"AS{number}" if number else None
 
@@ -84,8 +88,9 @@ def basis(word: str | None, candidates: Sequence[str] = ()) -> Iterator[str]:
 
 
 def detailed_route(answer: answers.DetailedRoute, explain: bool) -> Iterator[str]:
-    origin = f" ({_as(answer.asn)})" if answer.asn else ""
-    yield f"{answer.vantage} to {answer.prefix}{origin}: {answer.status}, {ending(answer)}"
+    start = noted(answer.vantage, answer.vantage_label)
+    end = noted(answer.prefix, _as(answer.asn), answer.label)
+    yield f"{start} to {end}: {answer.status}, {ending(answer)}"
     if explain and answer.like:
         yield f"routed like {answer.like}"
     blocks = [list(hop_rows(hop)) for hop in answer.hops]
@@ -105,13 +110,13 @@ def detailed_route(answer: answers.DetailedRoute, explain: bool) -> Iterator[str
 
 def hop_rows(hop: answers.DetailedHop) -> Iterator[Sequence[object]]:
     if not hop.interfaces:
-        yield f"{hop.hop:2}", _NO_ADDRESS[hop.evidence], None, None, None, _evidence(hop)
+        yield f"{hop.hop:2}", _NO_ADDRESS[hop.evidence], None, None, None, _evidence(hop), None
         return
     first, *others = hop.interfaces
     rtt = milliseconds(hop.rtt_ms)
-    yield f"{hop.hop:2}", first.address, first.name, _whose(first), rtt, _evidence(hop)
+    yield f"{hop.hop:2}", first.address, first.name, _whose(first), rtt, _evidence(hop), first.label
     for branch in others:
-        yield "or", branch.address, branch.name, _whose(branch), None, None
+        yield "or", branch.address, branch.name, _whose(branch), None, None, branch.label
 
 
 def _reasons(hop: answers.DetailedHop) -> Iterator[str]:
@@ -131,7 +136,7 @@ def _reasons(hop: answers.DetailedHop) -> Iterator[str]:
 
 def named(interface: answers.Interface) -> str:
     notes = " ".join(filter(None, [interface.name, _as(interface.router_asn or interface.asn)]))
-    return f"{interface.address} ({notes})" if notes else interface.address
+    return noted(interface.address, notes, interface.label)
 
 
 def link_lines(links: Iterable[answers.Link]) -> Iterator[str]:
@@ -148,8 +153,8 @@ def more(count: int, shown: Sized) -> Iterator[str]:
         yield f"  and {count - len(shown):,} more (see --limit)"
 
 
-def traffic(answer: answers.Traffic) -> Iterator[str]:
-    yield from _crossing(answer)
+def traffic(answer: answers.Traffic, by_origin: bool = False) -> Iterator[str]:
+    yield from _crossing(answer, by_origin)
     yield from doubts(answer)
 
 
@@ -174,7 +179,7 @@ def doubts(answer: answers.Traffic) -> Iterator[str]:
     yield source(answer.map, answer.partial)
 
 
-def _crossing(answer: answers.Traffic) -> Iterator[str]:
+def _crossing(answer: answers.Traffic, by_origin: bool) -> Iterator[str]:
     if not answer.pairs:
         return
     about, at_least = ("", "") if answer.exact else ("about ", "at least ")
@@ -190,21 +195,31 @@ def _crossing(answer: answers.Traffic) -> Iterator[str]:
             yield f"{there:,} in the direction given, and {answer.reverse:,} in the other"
         for what, count, shares in (
             (("vantage",), users.vantage_count, users.vantages),
-            (("prefix", "prefixes"), users.prefix_count, users.prefixes),
+            (("origin",), users.origin_count, users.origins)
+            if by_origin
+            else (("prefix", "prefixes"), users.prefix_count, users.prefixes),
         ):
             yield from [at_least + counted(count, *what)] if count else []
-            yield from table((share.name, counted(share.pairs, "path")) for share in shares)
+            yield from table(map(_share_row, shares))
             yield from more(count, shares)
     for heading, users in parts.items():
         yield f"{heading}: {about}{counted(users.pairs, 'path')}"
     yield from [_ESTIMATED] * (not answer.exact)
 
 
-def drain(answer: answers.Drain) -> Iterator[str]:
-    yield from _crossing(answer)
-    yield from ["pairs with no other known way"] * bool(answer.sole.pairs)
-    yield from table((pair.vantage, pair.prefix) for pair in answer.stranded)
-    yield from more(answer.sole.pairs, answer.stranded)
+def _share_row(share: answers.Share | answers.OriginShare) -> Sequence[object]:
+    if isinstance(share, answers.Share):
+        return share.name, counted(share.pairs, "path"), share.label
+    prefixes = counted(share.prefixes, "prefix", "prefixes")
+    return _as(share.asn) or "unknown", counted(share.pairs, "path"), prefixes, share.label
+
+
+def drain(answer: answers.Drain, by_origin: bool = False) -> Iterator[str]:
+    yield from _crossing(answer, by_origin)
+    if answer.sole.pairs and not by_origin:
+        yield "pairs with no other known way"
+        yield from table((pair.vantage, pair.prefix) for pair in answer.stranded)
+        yield from more(answer.sole.pairs, answer.stranded)
     yield from doubts(answer)
 
 
@@ -235,7 +250,7 @@ def neighbourhood(answer: answers.Neighbourhood) -> Iterator[str]:
     yield f"{answer.router}: {counted(answer.replies, 'reply', 'replies')}"
     yield f"last hop of {counted(answer.last_hop_of, 'prefix', 'prefixes')}"
     yield f"{counted(len(answer.interfaces), 'interface')} seen"
-    yield from table((each.address, _whose(each)) for each in answer.interfaces)
+    yield from table((each.address, _whose(each), each.label) for each in answer.interfaces)
     for direction, links in (("in", answer.incoming), ("out", answer.outgoing)):
         yield f"{counted(len(links), 'link')} {direction}"
         yield from link_lines(links)

@@ -119,7 +119,10 @@ class Counting:
 
     async def _ask_second(self, turn: int, hop: int) -> None:
         if flow := self.second:
-            is_echo, limit = flow.target in self._way.routers.values(), self._way.course.top + LOOP_HOPS
+            is_echo, limit = (
+                flow.target in self._way.routers.values(),
+                self._way.course.top + LOOP_HOPS,
+            )
             footprint = [] if is_echo else [(self._last, 0.5)]
             like = "follow_up", "direct" if is_echo else "fellow"
             result = await self._prober.probe(flow.again(), limit, footprint, like, PATIENT_S)

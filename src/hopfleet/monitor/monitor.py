@@ -9,7 +9,9 @@ from msgspec.structs import replace
 from hopfleet.core.addresses import Address
 from hopfleet.core.errors import HopfleetError
 from hopfleet.core.events import OF_LINKS, Blindness, Event, Kind, Reading
+from hopfleet.core.labels import Labels
 from hopfleet.core.tasks import Future
+from hopfleet.events.naming import named
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import FlowHop
 from hopfleet.monitor.charts import HANDOVER_S, Chart
@@ -189,7 +191,7 @@ class Monitor:
         self._retired.discard(event.subject)
         self._events.append(
             replace(
-                event,
+                named(event, baseline.map, Labels(baseline.job.labels)),
                 id=0,
                 map=baseline.map.manifest.version,
                 last_normal=min(last_normal, event.first_seen),

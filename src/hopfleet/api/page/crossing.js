@@ -1,14 +1,15 @@
 // What a drain would touch: the vantages and prefixes whose paths cross a router or a link.
 
-import { html, note, stat } from "./dom.js";
+import { html, note, remark, stat } from "./dom.js";
 import { count, percent, plural } from "./format.js";
 import { tabs } from "./lists.js";
-import { pathLink, routerLink, vantageLink } from "./place.js";
+import { asLink, pathLink, routerLink, vantageLink } from "./place.js";
 import { PARTIAL, UNDECIDED, UNTIED } from "./words.js";
 
 const SIDES = [
-  ["vantages", "vantage_count", "Vantage", vantageLink],
-  ["prefixes", "prefix_count", "Prefix", pathLink],
+  ["vantages", "vantage_count", "Vantage", ({ name }) => vantageLink(name)],
+  ["prefixes", "prefix_count", "Prefix", ({ name }) => pathLink(name)],
+  ["origins", "origin_count", "Origin", ({ asn }) => (asn ? asLink(asn) : "unknown")],
 ];
 
 /** `ask(page, signal)` gives another page of the same answer. */
@@ -22,7 +23,7 @@ export function drawCrossing(traffic, ask) {
       headings: [heading, ">paths"],
       async load(page, signal) {
         const answer = part(await ask(page, signal));
-        const rows = answer[items].map(({ name, pairs }) => [link(name), count(pairs)]);
+        const rows = answer[items].map((each) => [[link(each), remark(each.label)], count(each.pairs)]);
         return { total: answer[total], rows };
       },
     }));

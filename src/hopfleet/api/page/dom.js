@@ -31,6 +31,9 @@ export const svg = (tag, attributes = {}, ...children) =>
 
 export const note = (...text) => html("p", { class: "note" }, text);
 
+/** An operator's label, after what it names. */
+export const remark = (label) => label && html("small", { class: "label" }, ` ${label}`);
+
 export const stat = (value, label) =>
   html("div", { class: "stat" }, html("b", {}, value), html("span", {}, label));
 

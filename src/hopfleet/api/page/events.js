@@ -1,7 +1,7 @@
 // Changes of the network: a timeline, a list, and a warning beside whatever one has touched.
 
 import { get } from "./api.js";
-import { html, note, svg, table } from "./dom.js";
+import { html, note, remark, svg, table } from "./dom.js";
 import { clock, count, duration, milliseconds, moment, plural } from "./format.js";
 import { among, paged } from "./lists.js";
 import { asLink, leadsTo, pathLink, routerLink } from "./place.js";
@@ -39,18 +39,23 @@ const mood = ({ kind, state }) => (["link_down", "router_down", "unreachable"].i
 const label = ({ kind, state }) => (kind === "loss" && !state ? "loss ended" : kind.replace("_", " "));
 const chip = (event) => html("a", { class: `chip ${mood(event)}`, ...leadsTo({ event: event.id }) }, label(event));
 
-const wire = ({ near, far }) => [routerLink(near), " → ", routerLink(far)];
+const named = ({ routers = {} }, address) => routerLink(address, routers[address] ?? address);
+const labelOf = ({ labels = {} }, key) => Object.hasOwn(labels, key) && remark(labels[key]);
+
+/** Only the far interface lies on the link. */
+const wire = (event, { near, far }) => [named(event, near), " → ", named(event, far), labelOf(event, far)];
 
 /** An older event names only one link. */
 const linksOf = ({ links = [], near, far }) => (links.length ? links : [{ near, far }]);
 
-function where({ router, near, far, asn, prefix, vantage, rtt_before_ms: before, rtt_after_ms: after, loss, flapping, may_be_idle: idle }) {
+function where(event) {
+  const { router, near, far, asn, prefix, vantage, rtt_before_ms: before, rtt_after_ms: after, loss, flapping, may_be_idle: idle } = event;
   const parts = [
     router && [routerLink(router), html("small", {}, " and its links")],
-    prefix ? pathLink(prefix, vantage ? { vantage } : {}) : asn && asLink(asn),
-    vantage && `from ${vantage}`,
-    near && !router && [(prefix || asn) && "at ", routerLink(near)],
-    far && !router && ["→ ", routerLink(far)],
+    prefix ? [pathLink(prefix, vantage ? { vantage } : {}), labelOf(event, prefix)] : asn && [asLink(asn), labelOf(event, `AS${asn}`)],
+    vantage && [`from ${vantage}`, labelOf(event, vantage)],
+    near && !router && [(prefix || asn) && "at ", named(event, near)],
+    far && !router && ["→ ", named(event, far), labelOf(event, far)],
     before !== null && after !== null && `${milliseconds(before)} to ${milliseconds(after)}`,
     loss > 0 && `loses ${Math.round(100 * loss)}%`,
     flapping && html("span", { class: "chip warn" }, "flapping"),
@@ -102,13 +107,19 @@ export function drawTimeline(now) {
   ];
 }
 
+const wordsOf = (event) => [
+  ...linksOf(event).flatMap(Object.values).map((address) => event.routers?.[address]),
+  ...(event.asns ?? []).map((asn) => `AS${asn}`),
+  ...Object.values(event.labels ?? {}),
+];
+
 export function drawEvents() {
   if (!events.length) return note("None so far.");
   return paged("events", {
     headings: [">id", "First seen", "What", "Where", ">paths"],
     load: among(
       [...events].reverse(),
-      (each) => [label(each), each.router, ...linksOf(each).flatMap(Object.values), each.prefix, each.vantage, each.asn && `AS${each.asn}`],
+      (each) => [label(each), each.router, ...linksOf(each).flatMap(Object.values), each.prefix, each.vantage, each.asn && `AS${each.asn}`, ...wordsOf(each)],
       (each) => [each.id, moment(each.first_seen), chip(each), where(each), count(each.paths)],
     ),
   });
@@ -127,15 +138,15 @@ export function drawEvent(id) {
     ),
     event.kind === "link_unused" && note("Its traffic has left it, but it was shown to work."),
     event.loss > 0 && note("The loss begins at this link and goes on at the hops past it, so it is no router's limit on replies."),
-    event.links?.length > 1 && note("Its links:", event.links.map((each) => html("div", {}, wire(each)))),
-    event.alternatives?.length > 0 && note("Or else, by the same packets:", event.alternatives.map((each) => html("div", {}, wire(each)))),
-    example && drawExample(example),
+    event.links?.length > 1 && note("Its links:", event.links.map((each) => html("div", {}, wire(event, each)))),
+    event.alternatives?.length > 0 && note("Or else, by the same packets:", event.alternatives.map((each) => html("div", {}, wire(event, each)))),
+    example && drawExample(event, example),
   ];
 }
 
-function drawExample({ vantage, prefix, before, after }) {
+function drawExample(event, { vantage, prefix, before, after }) {
   const cell = (hops, n, others, kind) =>
-    hops[n] ? html("span", { class: others.includes(hops[n]) ? "" : `chip ${kind}` }, routerLink(hops[n])) : n < hops.length && (hops === after ? "*" : "?");
+    hops[n] ? html("span", { class: others.includes(hops[n]) ? "" : `chip ${kind}` }, named(event, hops[n])) : n < hops.length && (hops === after ? "*" : "?");
   const rows = Array.from({ length: Math.max(before.length, after.length) }, (_, n) => [
     n + 1,
     cell(before, n, after, "bad"),

@@ -2,7 +2,7 @@
 // which addresses lie at a hop and not which of them lead to which at the next.
 
 import { about, complaint, fold } from "./api.js";
-import { bar, elastic, html, note, svg } from "./dom.js";
+import { bar, elastic, html, note, remark, svg } from "./dom.js";
 import { milliseconds, plural } from "./format.js";
 import { drawHistory } from "./history.js";
 import { asLink, pathLink, routerLink, toRouter } from "./place.js";
@@ -41,12 +41,13 @@ function drawRoute(route) {
     html(
       "ol",
       { class: "hops" },
-      end("start", html("b", {}, route.vantage)),
+      end("start", html("b", {}, route.vantage), remark(route.vantage_label)),
       route.hops.map((hop) => row(hop, slowest, hop.hop === route.slowest_hop)),
       end(
         "finish",
         html("b", { class: "address" }, route.prefix),
         route.asn && html("small", {}, `AS${route.asn}`),
+        remark(route.label),
         html("span", { class: `chip ${mood}` }, `${route.status}: `, endingOf(route)),
         route.basis && html("small", {}, `basis: ${route.basis} (${BASES[route.basis]})`),
       ),
@@ -83,12 +84,13 @@ function row(hop, slowest, addsMost) {
   );
 }
 
-const who = ({ address, name, asn, router_asn: owner }, mark) =>
+const who = ({ address, name, asn, router_asn: owner, label }, mark) =>
   html(
     "div",
     {},
     routerLink(address),
     name && html("b", {}, name),
+    remark(label),
     owner && html("small", { title: asn && asn !== owner ? `The address is AS${asn}'s.` : "" }, `AS${owner}`),
     mark,
   );

@@ -2,7 +2,7 @@
 
 import { about, fold } from "./api.js";
 import { drawCrossing } from "./crossing.js";
-import { elastic, html, stat, svg } from "./dom.js";
+import { elastic, html, remark, stat, svg } from "./dom.js";
 import { count, milliseconds, plural } from "./format.js";
 import { among, PAGE, tabs } from "./lists.js";
 import { interfaceLink, toRouter } from "./place.js";
@@ -93,10 +93,10 @@ function listing({ interfaces, incoming, outgoing }) {
     headings: ["From", "To", "doubt", ">silent hops between", ">one way", ""],
     load: among(
       items,
-      ({ near, far }) => [near.address, near.router, far.address, far.router],
+      ({ near, far }) => [near.address, near.router, far.address, far.router, far.label],
       ({ near, far, gap, doubt, delay_ms: delay }) => [
         interfaceLink(near),
-        [html("span", { class: "address" }, far.address), far.name && html("small", {}, ` ${far.name}`)],
+        [html("span", { class: "address" }, far.address), far.name && html("small", {}, ` ${far.name}`), remark(far.label)],
         doubt,
         gap,
         delay === null ? html("small", {}, "unknown") : milliseconds(delay),
@@ -110,8 +110,8 @@ function listing({ interfaces, incoming, outgoing }) {
     headings: ["Address", "AS"],
     load: among(
       interfaces,
-      ({ address }) => [address],
-      ({ address, asn }) => [html("span", { class: "address" }, address), asn && `AS${asn}`],
+      ({ address, label }) => [address, label],
+      ({ address, asn, label }) => [[html("span", { class: "address" }, address), remark(label)], asn && `AS${asn}`],
     ),
   };
   return tabs("router.links", [own, links("links in", incoming), links("links out", outgoing)]);

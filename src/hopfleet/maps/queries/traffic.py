@@ -10,7 +10,7 @@ from msgspec.structs import asdict
 from hopfleet.core.arrays import Array
 from hopfleet.core.errors import InputError
 from hopfleet.mapfile.spelling import prefix_column
-from hopfleet.maps.answers import Doubts, Drain, Pair, Share, Traffic, Users, WayRound
+from hopfleet.maps.answers import Doubts, Drain, OriginShare, Pair, Share, Traffic, Users, WayRound
 from hopfleet.maps.queries.drains.naming import Ends, named_subject
 from hopfleet.maps.queries.drains.subjects import (
     ANY,
@@ -142,14 +142,25 @@ def users_of(
 ) -> Users:
     """From the counts of some pairs, among `total`."""
     vantages, prefixes = map(_busiest, (by_vantage, by_prefix), matching)
-    shown = prefixes[page]
+    shown, labels = map_.prefix_texts(prefixes[page]), map_.labels
+    names = [map_.vantages[each].name for each in vantages[page]]
+    asns, groups, sizes = np.unique(map_.origins[prefixes], return_inverse=True, return_counts=True)
+    by_origin = np.bincount(groups, by_prefix[prefixes], len(asns)).astype(np.int64)
+    origins = (each[_busiest(by_origin, True)[page]].tolist() for each in (asns, by_origin, sizes))
     return Users(
         pairs=int(by_vantage.sum()),
         share=float(by_vantage.sum() / max(total, 1)),
         vantage_count=len(vantages),
         prefix_count=len(prefixes),
-        vantages=[Share(map_.vantages[v].name, int(by_vantage[v])) for v in vantages[page]],
-        prefixes=list(map(Share, map_.prefix_texts(shown), by_prefix[shown].tolist())),
+        vantages=[
+            *map(Share, names, by_vantage[vantages[page]].tolist(), map(labels.of_vantage, names))
+        ],
+        prefixes=[*map(Share, shown, by_prefix[prefixes[page]].tolist(), map(labels.get, shown))],
+        origin_count=len(asns),
+        origins=[
+            OriginShare(asn or None, pairs, size, labels.of_origin(asn))
+            for asn, pairs, size in zip(*origins, strict=True)
+        ],
     )
 
 
