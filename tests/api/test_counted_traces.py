@@ -8,6 +8,7 @@ from hopfleet.client import Client
 from hopfleet.core.errors import InputError
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate
+from hopfleet.maps.reader import Map
 from tests.monitor.scenes import Scene
 
 
@@ -62,6 +63,16 @@ def test_a_tight_router_keeps_its_budget(tmp_path):
     trace, counters = counted(scene, 20)
     assert {(hop.sent, hop.received) for hop in trace.hops} == {(20, 20)}
     assert not counters.tallies["drops"].any()
+
+
+def test_a_slower_link_shows_beside_the_mapped_times(tmp_path):
+    scene = scene_of(tmp_path, Fate.DARK)
+    scene.network.routers["late_s"][scene.drawing.routers("core")] = 0.1  # only slow to answer
+    assert not live.beside_map(Map(scene.map), counted(scene, 3)[0], None).slower
+    scene.network.edges["delay_s"][scene.network.edges["link"] == scene.link("A B")] += 0.04
+    trace = live.beside_map(Map(scene.map), counted(scene, 3)[0], None)
+    assert (trace.slower.near, trace.slower.far) == (4, 5) and 60 < trace.slower.ms < 90
+    assert f"(mapped {trace.hops[4].mapped_ms:.1f})" in [*render.live_trace(trace)][6]
 
 
 def test_a_count_has_a_limit(url, credentials):

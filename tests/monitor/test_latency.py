@@ -2,8 +2,10 @@
 
 import pytest
 
+from hopfleet.events.touching import touched_pairs
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Quirk
+from hopfleet.maps.reader import Map
 from hopfleet.monitor.baseline import Baseline
 from tests.monitor.scenes import Scene, next_round
 
@@ -32,6 +34,20 @@ def test_a_pair_is_timed_at_its_target_and_through_a_new_map(tmp_path):
     assert not next_round(watch, tmp_path) + watch.run(130)
     edges["delay_s"][is_slow] -= 0.03
     assert [(it.subject, it.state) for it in watch.run(130)] == [(event.subject, "")]
+
+
+def test_a_slow_link_is_one_event_for_all_its_pairs_also_past_a_new_map(tmp_path):
+    drawing = Drawing().sites("core A B last#", 2, 1)
+    pairs = tuple((vantage, prefix) for vantage in range(3) for prefix in range(2))
+    scene = Scene(drawing, tmp_path / "first", watched=pairs)
+    edges = scene.network.edges
+    edges["delay_s"][is_slow := edges["link"] == scene.link("A B")] += 0.04
+    events = (watch := scene.watch()).run(150)
+    assert scene.told(events) == ["latency A B"] and events[0].paths == 6
+    assert len(touched_pairs(Map(scene.map), events[0], 20)) == 6
+    assert not next_round(watch, tmp_path)
+    edges["delay_s"][is_slow] -= 0.04
+    assert [(it.subject, it.state) for it in watch.run(200)] == [(events[0].subject, "")]
 
 
 @pytest.mark.parametrize("fate", [Fate.DARK, Fate.ANSWERS])

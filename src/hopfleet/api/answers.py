@@ -83,6 +83,7 @@ class LiveHop(msgspec.Struct):
     asn: int | None = None
     unmapped: bool = False  # its router is not on the map's path
     label: str | None = None  # in the inventory
+    mapped_ms: float | None = None  # the least from this vantage to that address in the map
     # Only with a count. `rtt_ms` is then the least.
     sent: int | None = None
     received: int | None = None
@@ -100,6 +101,14 @@ class LossyLink(msgspec.Struct):
     alternatives: list[int]  # other hops before which it may begin
 
 
+class Slowing(msgspec.Struct):
+    """Every timed hop from `far` on takes longer than in the map, and `near` does not."""
+
+    near: int  # 0 for the vantage
+    far: int
+    ms: float  # the least by which those do
+
+
 class LiveTrace(msgspec.Struct):
     vantage: str
     target: str
@@ -115,6 +124,7 @@ class LiveTrace(msgspec.Struct):
     changes: list[Kind] = []  # since then
     partial: bool = False  # that map is
     lossy: list[LossyLink] = []  # only with a count
+    slower: Slowing | None = None
 
 
 class LoadSeries(msgspec.Struct):

@@ -17,10 +17,12 @@ from hopfleet.core.job import Prefix
 from hopfleet.core.prefix_table import keys_of
 from hopfleet.core.probes import PORT_UNREACHABLE, Outcome, Result
 from hopfleet.evidence import ends
+from hopfleet.evidence.delay import LEAST_MS, LEAST_PART
 from hopfleet.maps.answers import DetailedHop, DetailedRoute
 from hopfleet.maps.explain import detailed_route
 from hopfleet.maps.inference.widening import widen
 from hopfleet.maps.reader import Map
+from hopfleet.maps.times import quickest
 from hopfleet.shard.live import is_assumed
 
 LOOK = (
@@ -119,6 +121,13 @@ def beside_map(
             hop.router, hop.name, hop.asn = interface.router, interface.name, interface.router_asn
             hop.label = interface.label
         hop.asn = hop.asn or origins.get(hop.address or "") or None
+    if trace.vantage in map_.vantage_ids:
+        times = dict(
+            zip(met, quickest(map_.index, map_.vantage_id(trace.vantage), ids), strict=True)
+        )
+        for hop in trace.hops:
+            hop.mapped_ms = times.get(hop.address or "") if hop.outcome == "time_exceeded" else None
+        trace.slower = _slowing(trace.hops)
     if route is None:
         return trace
     probed = octets(map_.index.prefixes.address[[map_.prefix_id(route.prefix)]]).tobytes()
@@ -133,6 +142,22 @@ def beside_map(
         map_.manifest.cancelled,
     )
     return replace(trace, **map_.source, prefix=route.prefix, changes=changes)
+
+
+def _slowing(hops: list[answers.LiveHop]) -> answers.Slowing | None:
+    """A reply can only be late, so the quickest of the later hops tells."""
+    timed = [
+        (it.hop, it.rtt_ms - it.mapped_ms, it.mapped_ms)
+        for it in hops
+        if it.rtt_ms and it.mapped_ms
+    ]
+    if not timed or timed[-1][1] < max(LEAST_MS, LEAST_PART * timed[-1][2]):
+        return None
+    first = len(timed) - 1
+    while first and timed[first - 1][1] > max(LEAST_MS, timed[first][1]) / 2:
+        first -= 1
+    least_ms = min(each[1] for each in timed[first:])
+    return answers.Slowing(timed[first - 1][0] if first else 0, timed[first][0], round(least_ms, 1))
 
 
 def _add_aliases(map_: Map, route: DetailedRoute, met: Array) -> None:

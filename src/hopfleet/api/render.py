@@ -30,6 +30,7 @@ def live_trace(trace: LiveTrace) -> Iterator[str]:
             hop.asn and f"AS{hop.asn}",
             *_counts(hop),
             *map(milliseconds, (hop.rtt_ms, hop.median_ms, hop.worst_ms)),
+            hop.mapped_ms and f"(mapped {hop.mapped_ms:.1f})",
             " ".join(f"MPLS {label}" for label in hop.mpls_labels),
             _remark(hop, trace.target),
             "not on the mapped path" * hop.unmapped,
@@ -37,8 +38,8 @@ def live_trace(trace: LiveTrace) -> Iterator[str]:
         )
         for hop in trace.hops
     ]
-    yield from table([(*[""] * 4, *_COUNTED, *[""] * 4)] * is_counted + rows)
-    yield from _losses(trace) if is_counted else ()
+    yield from table([(*[""] * 4, *_COUNTED, *[""] * 5)] * is_counted + rows)
+    yield from _troubles(trace)
     if trace.ending:
         turn = f" through hops {trace.loop[0]} to {trace.loop[-1]}" if trace.loop else ""
         yield f"ending: {trace.ending}{turn}" + f", last hop {trace.last_hop}" * bool(
@@ -58,13 +59,15 @@ def in_brief(trace: LiveTrace) -> Iterator[str]:
     ending = f"{trace.ending}{' (provisional)' * trace.provisional}"
     last = f" after {names.get(trace.last_hop)}" * bool(trace.last_hop)
     yield f"{trace.vantage} to {trace.prefix or trace.target}: {_verdict(trace)}; {ending}{last}"
-    yield from (f"  {each}" for each in _losses(trace) if any(hop.sent for hop in trace.hops))
+    yield from (f"  {each}" for each in _troubles(trace))
 
 
 def tally(traces: Sequence[LiveTrace], failed: int) -> str:
     counts = Counter(map(_changes, traces)) + Counter(failed=failed)
     parts = (f"{count:,} {words}" for words, count in counts.most_common())
-    return f"Of {len(traces) + failed:,}: {', '.join(parts)}."
+    slow, lossy = sum(bool(it.slower) for it in traces), sum(bool(it.lossy) for it in traces)
+    troubles = f" Slower than mapped: {slow:,}." * bool(slow) + f" Lossy: {lossy:,}." * bool(lossy)
+    return f"Of {len(traces) + failed:,}: {', '.join(parts)}.{troubles}"
 
 
 def _counts(hop: LiveHop) -> tuple[str, str, str]:
@@ -74,8 +77,16 @@ def _counts(hop: LiveHop) -> tuple[str, str, str]:
     return f"{hop.received}/{hop.sent}".rjust(7), f"{own:4.0%}", f"{hop.forward_loss:7.0%}"
 
 
-def _losses(trace: LiveTrace) -> Iterator[str]:
+def _troubles(trace: LiveTrace) -> Iterator[str]:
     names = {hop.hop: f"hop {hop.hop} ({hop.name or hop.address})" for hop in trace.hops}
+    if it := trace.slower:
+        where = f"between {names.get(it.near, 'the vantage')} and {names[it.far]}"
+        yield f"slower than mapped by {it.ms:.0f} ms, beginning {where}"
+    if any(hop.sent for hop in trace.hops):
+        yield from _losses(trace, names)
+
+
+def _losses(trace: LiveTrace, names: dict[int, str]) -> Iterator[str]:
     heard = [hop for hop in trace.hops if hop.received]
     if first := next((hop.forward_loss for hop in heard), 0):
         yield f"loss: {first:.0%} from the first hop on, as on the vantage's own link"

@@ -116,6 +116,11 @@ class Event(msgspec.Struct, frozen=True, kw_only=True):
         return self.kind in (Kind.LINK_DOWN, Kind.ROUTER_DOWN, Kind.UNREACHABLE)
 
     @property
+    def is_at_link(self) -> bool:
+        """Then it touches all that cross there, whichever pair has shown it."""
+        return self.kind in OF_LINKS or bool(self.links)
+
+    @property
     def outlasts_maps(self) -> bool:
         """A map makes a route or a delay usual, but no outage and no loss."""
         return self.is_outage or self.kind is Kind.LOSS

@@ -85,7 +85,7 @@ class _Targets:
             return True
         if self._asn and self._asn in (event.asn, *event.asns):
             return True
-        if event.asn or event.prefix or not self._map:
+        if not self._map or ((event.asn or event.prefix) and not event.is_at_link):
             return not event.prefix and event.asn in self._origins
         ends = [(event.near, event.far), *((it.near, it.far) for it in event.links)]
         return any(self._crosses(self._map, *each) for each in ends)

@@ -37,7 +37,11 @@ def headline(event: Event) -> str:
             text = f"{subject} is reachable again"
         case Kind.LATENCY:
             before, after = event.rtt_before_ms or 0, event.rtt_after_ms or 0
-            text = f"round trip of {subject}{place} went from {before:.1f} to {after:.1f} ms"
+            change = f"went from {before:.1f} to {after:.1f} ms"
+            text = f"round trip of {subject}{place * (not event.links)} {change}"
+            if event.links:
+                how = "slower" if after > before else "faster"
+                text = f"link {link} is {abs(after - before):.0f} ms {how}: {text}"
         case Kind.LOSS if event.state:
             text = f"link {link} loses {event.loss or 0:.0%} of round trips"
             text += f"; or else {_alternatives(event)} does" if event.alternatives else ""

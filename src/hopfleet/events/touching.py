@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from hopfleet.core import addresses
 from hopfleet.core.arrays import NONE, Array
 from hopfleet.core.errors import InputError
-from hopfleet.core.events import OF_LINKS, RETURNS, Event, Kind
+from hopfleet.core.events import RETURNS, Event, Kind
 from hopfleet.core.prefix_table import keys_of
 from hopfleet.inputs.fields import parse_prefix
 from hopfleet.maps.answers import DetailedRoute, Pair
@@ -24,7 +24,6 @@ DRAWS = 5  # for each pair that is wanted
 MOST_LINKS = 8  # of one event, across which those are drawn
 ANYWHERE = "::/0"
 
-_AT_LINKS = *OF_LINKS, Kind.LOSS
 _OF_REACH = Kind.UNREACHABLE, Kind.REACHABLE
 
 
@@ -76,14 +75,16 @@ class _Path:
         if Pair(route.vantage, route.prefix) in _shown(event):
             return True
         named = (event.vantage, route.vantage), (event.prefix, route.prefix), (event.asn, route.asn)
-        if any(its not in (None, ours) for its, ours in named):
+        if not event.is_at_link and any(its not in (None, ours) for its, ours in named):
             return False
         after = event.example.after if event.example and event.kind in RETURNS else ()
         if event.far in after and not far:  # the map has the way round it
             at = after.index(event.far)
             around = after[max(at - BESIDE, 0) : at], after[at + 1 : at + 1 + BESIDE]
             return not any(map(crossed.isdisjoint, around))
-        if event.far and event.kind in _AT_LINKS + _OF_REACH:  # a failure cuts both directions
+        if event.far and (
+            event.is_at_link or event.kind in _OF_REACH
+        ):  # a failure cuts both directions
             is_back = any(far in a and near in b for a, b in pairwise(self._levels))
             # A loopback answers for all links into its router, so the near end counts too.
             is_untold = not near or any(hop.evidence == "unknown" for hop in route.hops)
@@ -177,7 +178,7 @@ def _across(map_: Map, event: Event, count: int) -> list[Pair]:
 
 def _drawn(map_: Map, event: Event, count: int) -> list[Pair]:
     """Pairs that it may touch."""
-    if event.kind in _AT_LINKS:
+    if event.is_at_link:
         drawn = []
         for near, far in _places(event)[:MOST_LINKS]:
             with suppress(InputError):

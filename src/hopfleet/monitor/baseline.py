@@ -26,6 +26,8 @@ FLOW_HOP = np.dtype([("vantage", "i2"), ("prefix", "i4"), ("key", "u4"), ("hop",
 
 LOOP_HOPS = 4  # past the last one, that a probe may go into a loop: some double it at each turn
 
+TIGHT_RATE = 5.0  # replies a second, below which a router is spared what can be left out
+
 NO_ROUTE_CODES = 0, 6  # of an Unreachable: there is none, or one that rejects
 
 Hops: TypeAlias = dict[int, Address]  # the routers of one flow, by hop

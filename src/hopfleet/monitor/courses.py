@@ -204,6 +204,10 @@ class Course:
         router = self.wires.baseline.router
         return [h for h, id in self.ids.items() if id != NONE and router[id] == router[address]]
 
+    def link(self, near: int, far: int) -> events.Link:
+        """Between two hops."""
+        return events.Link(text(self.hops[near]), text(self.hops[far]))
+
     def example(self) -> events.Example:
         baseline, flow_hop = self.wires.baseline, self.flow_hop
         flow, name = (

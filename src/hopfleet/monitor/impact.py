@@ -71,6 +71,12 @@ class Impact:
         prefixes = self.sizes[np.union1d(self._class[pairs], classes)].sum()
         return Touched(int(paths), len(np.union1d(self._vantage[pairs], vantages)), int(prefixes))
 
+    def between(self, near: int, far: int, seen: FlowHop) -> Touched:
+        """Of two addresses, which the map may lack."""
+        if NONE in (near, far):
+            return Touched(1, 1, 1)
+        return self.across([(self._baseline.router.item(near), far)], [seen])
+
     def asns_across(self, wires: Collection[tuple[int, int]]) -> tuple[int, ...]:
         """All of them, or none."""
         classes, baseline = self._class[self._crossing(wires)], self._baseline

@@ -7,19 +7,22 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from hopfleet.core.addresses import parse, text
+from hopfleet.core.arrays import NONE
 from hopfleet.core.events import Event, Kind
 from hopfleet.core.probes import TIMINGS, Outcome, spread_ms
+from hopfleet.evidence.delay import LEAST_MS, LEAST_PART, onset
 from hopfleet.evidence.trace import is_from_host
 from hopfleet.monitor.asking import Asker
-from hopfleet.monitor.baseline import LOOP_HOPS, FlowHop, Hops
+from hopfleet.monitor.baseline import LOOP_HOPS, TIGHT_RATE, FlowHop, Hops
 from hopfleet.monitor.courses import Course, Times
 from hopfleet.monitor.impact import Touched
 from hopfleet.monitor.locating import CONVERGENCE_S
+from hopfleet.monitor.slow_links import SlowLinks
 from hopfleet.planner.probing import Prober
 
-# A round trip has changed if the least of some repeats is off by both of these, and by so many
-# times their spread on top, twice.
-LEAST_MS, LEAST_PART, SPREADS = 20.0, 0.2, 3
+# The least of some repeats must be off by so many times their spread, on top of a change, twice.
+SPREADS = 3
+HOP_TIMINGS = 3  # of each hop, to see where a change begins
 
 
 class Timing(NamedTuple):
@@ -53,10 +56,12 @@ class Latency:
         emit: Callable[[Event], None],
         mapped: Course,
         usual: Timing,
+        links: SlowLinks,
     ) -> None:
         self._prober, self._asker, self._emit = prober, asker, emit
         self._flow_hop, self._way, self._answers = mapped.flow_hop, mapped.hops, mapped.arrives
-        self._usual = usual
+        self._usual, self._links, self._baseline = usual, links, mapped.wires.baseline
+        self._hops_ms: dict[int, float] | None = None  # as usual; at first the round's
         self._first: Timing | None = None  # from before the events that are open
         self._told_ms: float | None = None  # by the last of those
         self._usual_at, self._is_timed = 0.0, False
@@ -65,6 +70,7 @@ class Latency:
         for event in story:
             before = self._first or Timing(event.rtt_before_ms or 0.0, 0.0)
             self._first, self._told_ms = before if event.state else None, event.rtt_after_ms
+        self._links.take(event, self._crosses)
         if (event.state or event.confirmed > mapped_at) and event.example:
             self._usual = Timing(event.rtt_after_ms or 0.0, 0.0)
             self._answers = any(each.address == each.target for each in event.witnesses)
@@ -78,6 +84,7 @@ class Latency:
         times_target = answers and (self._answers or not self._first)
         if is_moved or times_target != self._answers:
             self._way, self._answers, self._usual = way, times_target, UNKNOWN
+            self._hops_ms = {} if is_moved else self._hops_ms
         if self._usual is UNKNOWN or times_target != answers or self._usual.differs(Timing(rtt_ms)):
             self._prober.tasks.spawn(self.time())
         else:
@@ -103,7 +110,9 @@ class Latency:
             return
         with self._asker.inquiry():
             await self._prober.sleep(CONVERGENCE_S)
+            timing = self._prober.tasks.spawn(self._time_hops())
             courses, again = await self._asker.traces([self._flow_hop]), await self._times()
+            hops_ms = await timing
         if not (courses and again) or courses[0].has_left(self._way):
             return
         is_steady = not Timing(min(times), 0.0).differs(Timing(min(again)))
@@ -113,24 +122,66 @@ class Latency:
         self._usual, self._first = now, None if is_back() else first or Timing(usual.least_ms, 0.0)
         shown, state = courses[0].example(), f"{now.least_ms:.0f} ms" if self._first else ""
         subject, when = subject_of(shown.vantage, shown.prefix), Times(self._usual_at, seen_at)
+        place = self._place(courses[0], hops_ms, now.least_ms - usual.least_ms)
+        link = place and not first and courses[0].link(*place)
+        if link and self._links.is_told(link.far, subject, self._prober.now):
+            self._first = None
+            return
         event = courses[0].event(
             Kind.LATENCY, subject, state, when, self._prober.now, Touched(1, 1, 1)
         )
         far, baseline = self._way[max(self._way)], courses[0].wires.baseline
         timed = parse(shown.target) if self._answers else far
-        self._emit(
-            replace(
-                event,
-                far=text(far),
-                asn=baseline.asn(self._flow_hop.prefix),
-                prefix=shown.prefix,
-                vantage=shown.vantage,
-                rtt_before_ms=self._told_ms if usual is UNKNOWN else usual.least_ms,
-                rtt_after_ms=now.least_ms,
-                witnesses=(baseline.witness(self._timed, timed),),
-            )
+        event = replace(
+            event,
+            far=text(far),
+            asn=baseline.asn(self._flow_hop.prefix),
+            prefix=shown.prefix,
+            vantage=shown.vantage,
+            rtt_before_ms=self._told_ms if usual is UNKNOWN else usual.least_ms,
+            rtt_after_ms=now.least_ms,
+            witnesses=(baseline.witness(self._timed, timed),),
         )
+        event = self._links.placed(event, courses[0], *place) if place else event
+        self._links.take(event, self._crosses)
+        self._emit(event)
         self._told_ms = now.least_ms
+
+    def _crosses(self, far: str) -> bool:
+        return parse(far) in self._way.values()
+
+    def _place(
+        self, course: Course, hops_ms: dict[int, float], change_ms: float
+    ) -> tuple[int, int] | None:
+        """The hops between which the change begins. These times are usual from now on."""
+        if (usual := self._hops_ms) is None:
+            mapped = {hop: self._baseline.times_ms(self._flow_hop.at(hop)) for hop in hops_ms}
+            usual = {hop: min(times) for hop, times in mapped.items() if times}
+        self._hops_ms = hops_ms
+        changes = {hop: ms - usual[hop] for hop, ms in hops_ms.items() if hop in usual}
+        place = onset(changes, change_ms) if math.isfinite(change_ms) and change_ms else None
+        if not place or not course.named.keys() >= {*place}:
+            return None
+        # A router between them that could not be timed would make it one of two links.
+        return place if self._way.keys().isdisjoint(range(place[0] + 1, place[1])) else None
+
+    async def _time_hops(self) -> dict[int, float]:
+        """The least round trip to each router that can be asked without a wait."""
+
+        async def least(hop: int) -> float:
+            times = [math.inf]
+            for _ in range(HOP_TIMINGS):
+                pause = self._prober.sleep(1.0)
+                result = await self._asker.result(self._flow_hop.at(hop), way[hop])
+                times += [result.rtt_ms] if result and result.responder == way[hop] else []
+                await pause
+            return min(times)
+
+        way, baseline = self._way, self._baseline
+        ids = {hop: baseline.id(address) for hop, address in way.items()}
+        hops = [hop for hop, id in ids.items() if id == NONE or baseline.rate[id] >= TIGHT_RATE]
+        times = zip(hops, await self._prober.tasks.gather(map(least, hops)), strict=True)
+        return {hop: ms for hop, ms in times if ms < math.inf}
 
     @property
     def _timed(self) -> FlowHop:

@@ -10,13 +10,13 @@ from msgspec.structs import replace
 
 from hopfleet.core.addresses import Address, parse, text
 from hopfleet.core.arrays import NONE
-from hopfleet.core.events import Event, Kind, Link
+from hopfleet.core.events import Event, Kind
 from hopfleet.evidence.loss import pooled
 from hopfleet.monitor.asking import Asker
-from hopfleet.monitor.baseline import End
+from hopfleet.monitor.baseline import TIGHT_RATE, End
 from hopfleet.monitor.countings import Counting, Strayed, Way
 from hopfleet.monitor.courses import Course, Times
-from hopfleet.monitor.impact import Impact, Touched
+from hopfleet.monitor.impact import Impact
 from hopfleet.monitor.sentinels import Gate, Sentinels
 from hopfleet.monitor.tallies import LOW, USUAL, Lossy, Tally, is_clean
 
@@ -27,7 +27,6 @@ TAIL_LOSSES, TAIL_TURNS = 2, 20  # a way's tail is asked alone, until it has los
 LEAST_TURNS, MOST_TURNS = 30, 240  # at all hops
 PATIENCE_S = 140.0  # from the first sign, after which a link is named with its rivals
 REST_S, LONG_REST_S = 30.0, 600.0  # of a pair; of a responder that limits its replies
-TIGHT_RATE = 5.0  # replies a second
 FADE_S = 60.0  # of a missed sentinel's weight in the queue
 ENDED = 6.0  # nats
 
@@ -206,17 +205,13 @@ class Losses:
             return
         if lossy.rivals and not may_doubt:
             return
-        link, *rivals = (
-            Link(*(text(way.responders[hop]) for hop in each))
-            for each in (lossy[:2], *lossy.rivals)
+        course = way.course
+        link, *rivals = (course.link(*each) for each in (lossy[:2], *lossy.rivals))
+        touched = self._impact.between(
+            course.ids[lossy.near], course.ids[lossy.far], course.flow_hop
         )
-        near, far = (way.course.ids[hop] for hop in lossy[:2])
-        touched = Touched(1, 1, 1)
-        if NONE not in (near, far):
-            wire = self._baseline.router.item(near), far
-            touched = self._impact.across([wire], [way.course.flow_hop])
         subject = f"loss {link.near} {link.far}"
-        event = way.course.event(Kind.LOSS, subject, "lossy", times, self._prober.now, touched)
+        event = course.event(Kind.LOSS, subject, "lossy", times, self._prober.now, touched)
         self._open[subject] = event = replace(
             event, near=link.near, far=link.far, links=(link,), alternatives=(*rivals,), loss=loss
         )

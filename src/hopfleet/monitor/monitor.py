@@ -27,6 +27,7 @@ from hopfleet.monitor.reroutes import Reroutes
 from hopfleet.monitor.routes import Routes
 from hopfleet.monitor.sentinels import TICK_S, Gate
 from hopfleet.monitor.silences import Silences
+from hopfleet.monitor.slow_links import SlowLinks
 from hopfleet.monitor.stand_ins import has_left_the_job
 from hopfleet.planner.probing import Prober
 
@@ -63,7 +64,16 @@ class Monitor:
         suspect = partial(self._routes.suspect, is_watched=True)
         courses = [each.mapped for each in chart.pairs]
         self._losses = losses = Losses(gate, asker, chart.impact, courses, emit, has_round)
-        self._pairs = Pairs(gate, asker, chart.pairs, losses, emit, suspect, outages.is_lost)
+        self._pairs = Pairs(
+            gate,
+            asker,
+            chart.pairs,
+            losses,
+            SlowLinks(chart.impact),
+            emit,
+            suspect,
+            outages.is_lost,
+        )
         rovers = [] if chart.newer else [self._routes.tick, self._ends.tick]
         self._ticks = [links.sentinels.tick, *rovers, self._pairs.tick]
         resume = {

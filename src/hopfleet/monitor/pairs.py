@@ -18,6 +18,7 @@ from hopfleet.monitor.courses import Course, written
 from hopfleet.monitor.latencies import UNKNOWN, Latency, Timing, subject_of
 from hopfleet.monitor.losses import Losses
 from hopfleet.monitor.sentinels import Gate, Sentinels
+from hopfleet.monitor.slow_links import SlowLinks
 from hopfleet.monitor.wires import Wires
 
 PERIOD_S = 60.0
@@ -92,6 +93,7 @@ class Pairs:
         asker: Asker,
         pairs: list[Pair],
         losses: Losses,
+        slow_links: SlowLinks,
         emit: Callable[[Event], None],
         suspect: Callable[[FlowHop], None],
         is_lost: Callable[[Course], bool],
@@ -104,7 +106,9 @@ class Pairs:
         self._straying: set[Pair] = set()  # these are traced, while their sentinels rest
         self._unread = set(pairs)  # these are read as soon as all their sentinels have answered
         self._latencies = {
-            subject_of(*pair.names): Latency(gate.prober, asker, emit, pair.mapped, pair.timing)
+            subject_of(*pair.names): Latency(
+                gate.prober, asker, emit, pair.mapped, pair.timing, slow_links
+            )
             for pair in pairs
         }
         self._pairs = [pair for pair in pairs for _ in pair.asked]  # by row

@@ -77,6 +77,7 @@ class Tally:
         for onset in onsets(counts):
             if onset.loss >= LEAST_LOSS and self._proves(onset, hops):
                 links = [(hops[n - 1], hops[n]) for n in (onset.after.start, *onset.rivals)]
+                links = [each for each in links if each[1] != self._target]
                 yield Lossy(*links[0], self._latest_loss(onset, hops), links[1:])
 
     def _latest_loss(self, onset: Onset, hops: list[int]) -> float:
