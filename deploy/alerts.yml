@@ -107,7 +107,9 @@ groups:
         annotations:
           summary: "{{ $labels.vantage }} no longer reaches {{ $labels.prefix }}."
       - alert: WatchedPairIsRerouted
-        expr: min by (vantage, prefix) (hopfleet_pair_path_changed or last_over_time(hopfleet_pair_path_changed[2m])) == 1
+        expr: >-
+          min by (vantage, prefix) (hopfleet_pair_path_changed or last_over_time(hopfleet_pair_path_changed[2m])) == 1
+          unless max by (vantage, prefix) (max_over_time(hopfleet_pair_planned[2m])) == 1
         for: 3m
         annotations:
           summary: "{{ $labels.vantage }} to {{ $labels.prefix }} has left the mapped path."
@@ -115,6 +117,7 @@ groups:
         expr: >-
           min by (vantage, prefix) (hopfleet_pair_rtt_seconds)
           > 0.01 + 1.5 * min by (vantage, prefix) (quantile_over_time(0.5, hopfleet_pair_rtt_seconds[6h]))
+          unless max by (vantage, prefix) (max_over_time(hopfleet_pair_planned[2m])) == 1
         for: 5m
         annotations:
           summary: "The round trip from {{ $labels.vantage }} to {{ $labels.prefix }} has risen by half."

@@ -124,4 +124,4 @@ def test_the_walks_on_a_running_fleet(network):
 
 @pytest.mark.longest
 def test_the_walks_of_an_engineer_on_call(network):
-    follow(FIRST_MAP, "tasks/loss.md")
+    follow(FIRST_MAP, "tasks/maintenance.md", "tasks/loss.md")

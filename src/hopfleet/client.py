@@ -32,9 +32,12 @@ from hopfleet.api.answers import (
     STUDY_TIMEOUT_S,
     VERSION_HEADER,
     ChangesRequest,
+    DrainCheck,
+    DrainCheckRequest,
     DrainRequest,
     Files,
     LiveTrace,
+    MaintenanceRequest,
     Names,
     PathsRequest,
     Problem,
@@ -44,6 +47,7 @@ from hopfleet.api.answers import (
 from hopfleet.api.watchdog import watched
 from hopfleet.core.errors import OUT_OF_TIME, HopfleetError, InputError
 from hopfleet.core.events import Event
+from hopfleet.core.maintenance import Window
 from hopfleet.core.orders import Obeyed
 from hopfleet.core.staging import new_directory
 from hopfleet.core.status import FleetStatus
@@ -64,7 +68,7 @@ _CHUNK_BYTES = 1 << 20
 _IN_PATHS = "/%:@!$&'()*+,;="  # RFC 3986, besides what is never quoted
 _STUDY = re.compile(r"/drain|[?&]exact=1")  # a question that goes through all paths
 _EVENTS_TIMEOUT_S = 20.0  # so that a frozen replica does not hold back the news for long
-_TRACES = "/v1/traces"
+_TRACES, _CHECK, _MAINTENANCE = "/v1/traces", "/v1/drain/check", "/v1/maintenance"
 _TRY_LATER = 408, 429  # from a proxy
 _ARROW_END = b"\xff\xff\xff\xff\0\0\0\0"
 
@@ -114,9 +118,11 @@ class Client:
 
     def command(self, action: str, source: str | None = None) -> Obeyed:
         """As `hopfleet round`, with a token that may operate. It is never sent twice."""
+        return self._order(Obeyed, "/v1/commands", {"action": action, "source": source})
+
+    def _order(self, kind: type[T], route: str, body: object) -> T:
         self.status()  # which puts a replica that works first
-        asked = {"action": action, "source": source}
-        return self._exchange("/v1/commands", partial(_decode, Obeyed), asked, tries=1)
+        return self._exchange(route, partial(_decode, kind), body, tries=1)
 
     def versions(self) -> list[int]:
         return self._call(Versions, "/v1/maps").versions
@@ -271,6 +277,24 @@ class Client:
     ) -> LiveTrace:
         """With a `count`, each hop gets so many probes, one a second, and its loss is given."""
         return self._call(LiveTrace, _TRACES, TraceRequest(vantage, target, thorough, count))
+
+    def declare(
+        self, routers: Sequence[str], links: Pairs, until: float, since: float = 0.0, note: str = ""
+    ) -> Window:
+        """Maintenance between two Unix times, with a token that may operate."""
+        asked = MaintenanceRequest((*routers,), (*links,), until=until, since=since, note=note)
+        return self._order(Window, _MAINTENANCE, asked)
+
+    def maintenance(self) -> list[Window]:
+        """All that has not ended."""
+        return self._call(list[Window], _MAINTENANCE)
+
+    def end_maintenance(self, id: int) -> Window:
+        return self._order(Window, f"{_MAINTENANCE}/{id}/end", {"id": id})
+
+    def check_drain(self, routers: Sequence[str], links: Pairs = (), limit: int = 20) -> DrainCheck:
+        """Trace flows that crossed them in the latest map."""
+        return self._call(DrainCheck, _CHECK, DrainCheckRequest((*routers,), (*links,), limit))
 
     def crossing_pairs(self, router: str, far: str = "", limit: int = 20) -> list[tuple[str, str]]:
         """Some (vantage, prefix) of the latest map across a router, or across its link to `far`."""

@@ -96,7 +96,7 @@ class Fleet(SavedMaps):
             ],
         )
 
-    async def trace(self, vantage, target, look):
+    async def trace(self, vantage, target, look, flow=0):
         if vantage != "v0":
             raise InputError(f"no agent {vantage}")
         first = addresses.parse(ip(1))

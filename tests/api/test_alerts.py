@@ -74,6 +74,12 @@ def test_an_unused_link_pages_nobody(tmp_path):
     assert not firing(tmp_path, {'open_events{kind="link_unused"}': "1+0x40"}, 160)
 
 
+def test_a_planned_detour_pages_nobody(tmp_path):
+    assert not firing(
+        tmp_path, dict.fromkeys(["pair_path_changed", "pair_planned"], "1+0x20"), 10, "1m"
+    )
+
+
 def test_a_change_of_leader_resolves_no_alert(tmp_path):
     ills = {'open_events{kind="link_down"}': 1, "pair_reachable": 0, "pair_path_changed": 1}
     series = {metric: f"{ill}+0x9 stale" for metric, ill in ills.items()}

@@ -56,6 +56,15 @@ def test_the_list_has_the_agreed_names(url, fleet):
         Client(url).event(3)
 
 
+def test_events_are_filtered_at_the_api_and_the_command(url, fleet):
+    fleet.report(change("m", near=ip(4), far=ip(5), routers={ip(4): "edge"}, map=2))
+    client = Client(url)
+    assert [each.id for each in client.events(router='<b>"core')] == [1]
+    assert [each.id for each in client.events(prefix=prefix(0))] == [2]
+    assert re.fullmatch(r" +2 .* link edge > .*\n", run("events", f"--api={url}", "--as=AS64500"))
+    assert "no inventory router" in run("events", f"--api={url}", "--router=cor")
+
+
 def test_a_reader_can_wait_for_the_next(url, fleet):
     threading.Timer(0.3, fleet.report, [UP]).start()
     assert [each.id for each in Client(url).event_page(Query(1), wait_s=15).events] == [2]

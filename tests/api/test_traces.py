@@ -28,7 +28,7 @@ from tests.support.maps import Sketch, ip, prefix
 def answering(fleet, *routers, code=None):
     """Every trace meets these, and then silence or a refusal. Returns what was asked."""
 
-    async def trace(vantage, target, look):
+    async def trace(vantage, target, look, flow=0):
         asked.append((vantage, addresses.text(target), look))
         met = [each and addresses.parse(ip(each)) for each in (*routers, *[None] * 9)]
         outcomes = {True: Outcome.TIME_EXCEEDED, False: Outcome.UNANSWERED}
@@ -85,7 +85,7 @@ def test_it_looks_as_far_as_the_mapped_path_needs(url, fleet, credentials):
 def test_an_early_end_stands_only_where_the_map_bears_it_out(
     url, fleet, credentials, prompt, target, is_provisional
 ):
-    async def trace(vantage, target, look):
+    async def trace(vantage, target, look, flow=0):
         results = await thorough(vantage, target, look)
         flow = SimpleNamespace(method=Method.UDP, target=target, number=0)
         return _assuming_silence(flow, results[:prompt], prompt + look) if look else results
@@ -190,7 +190,7 @@ def test_another_prefixs_last_hop_is_not_as_mapped(serve, credentials, tmp_path)
 
 
 def test_an_early_end_that_could_not_be_made_sure_of_is_no_change(url, fleet, credentials):
-    async def trace(vantage, target, look):
+    async def trace(vantage, target, look, flow=0):
         if not look:
             raise HopfleetError(OUT_OF_TIME)
         flow = SimpleNamespace(method=Method.UDP, target=target, number=0)

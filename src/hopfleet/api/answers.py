@@ -15,6 +15,8 @@ STUDY_TIMEOUT_S = 1800.0  # for a question that goes through all paths of a larg
 MAX_ROWS = 10_000  # of a list
 MAX_PATHS, MAX_COMPARED, MAX_STRANDED = 20_000, 250_000, 1_000_000
 MAX_TRACED = 10_000  # pairs, by one command
+TRACES_AT_ONCE = 32  # half of what a fleet runs
+MAX_CHECKED = 200  # flows, to confirm a drain
 MAX_COUNT = 300  # probes to each hop of a live trace
 COUNT_TIMEOUT_S = 3.0 * MAX_COUNT
 
@@ -57,6 +59,16 @@ class ChangesRequest(msgspec.Struct, forbid_unknown_fields=True):
 class DrainRequest(msgspec.Struct, forbid_unknown_fields=True):
     routers: tuple[str, ...] = ()
     links: tuple[tuple[str, str], ...] = ()  # near and far
+
+
+class MaintenanceRequest(DrainRequest, kw_only=True):
+    until: float  # Unix seconds
+    since: float = 0.0  # by default now
+    note: str = ""
+
+
+class DrainCheckRequest(DrainRequest):
+    limit: Annotated[int, Meta(ge=1, le=MAX_CHECKED)] = 20  # flows
 
 
 class CommandRequest(msgspec.Struct, forbid_unknown_fields=True):
@@ -125,6 +137,26 @@ class LiveTrace(msgspec.Struct):
     partial: bool = False  # that map is
     lossy: list[LossyLink] = []  # only with a count
     slower: Slowing | None = None
+
+
+class DrainCheck(msgspec.Struct):
+    """Where flows go now that crossed some routers or links in a map. Each is in one list."""
+
+    subject: str
+    map: int
+    flows: int
+    crossing: list[LiveTrace] = []
+    left: list[LiveTrace] = []
+    silent: list[LiveTrace] = []  # nothing answers at the hop where it crossed
+    failures: list[str] = []  # why it could not be traced
+
+    @property
+    def cut_off(self) -> list[LiveTrace]:
+        return [each for each in self.left + self.silent if "ending" in each.changes]
+
+    @property
+    def is_drained(self) -> bool:
+        return len(self.left) == self.flows and not self.cut_off
 
 
 class LoadSeries(msgspec.Struct):

@@ -11,6 +11,7 @@ from hopfleet.core.access import Entry
 from hopfleet.core.addresses import Address
 from hopfleet.core.errors import InputError
 from hopfleet.core.events import Monitoring
+from hopfleet.core.maintenance import Window
 from hopfleet.core.orders import Obeyed, Order
 from hopfleet.core.probes import Repeat, Result
 from hopfleet.core.status import FleetStatus
@@ -40,7 +41,7 @@ class Backend(Protocol):
     async def status(self) -> FleetStatus | None:
         """None when there is no fleet."""
 
-    async def trace(self, vantage: str, target: Address, look: int) -> list[Result]:
+    async def trace(self, vantage: str, target: Address, look: int, flow: int = 0) -> list[Result]:
         """A live traceroute. Unless it is 0, `look` silent hops end it provisionally."""
 
     async def repeat(
@@ -55,12 +56,18 @@ class Backend(Protocol):
 
     async def events(self, query: Query) -> Page: ...
 
+    async def maintain(self, window: Window) -> Window:
+        """Declare one or, if it has an id, move its end. It is sent once."""
+
     async def monitoring(self) -> Monitoring | None:
         """None when there is no fleet, or no leader."""
 
 
 class _NoFleet:
     async def command(self, order: Order) -> Obeyed:
+        raise InputError("this is a saved map, with no fleet")
+
+    async def maintain(self, window: Window) -> Window:
         raise InputError("this is a saved map, with no fleet")
 
     async def access(self) -> list[Entry]:
@@ -75,7 +82,7 @@ class _NoFleet:
     async def status(self) -> None:
         return None
 
-    async def trace(self, vantage: str, target: Address, look: int) -> list[Result]:
+    async def trace(self, vantage: str, target: Address, look: int, flow: int = 0) -> list[Result]:
         raise InputError("a live trace needs a running fleet, and this is a saved map")
 
     async def repeat(

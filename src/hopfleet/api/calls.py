@@ -21,7 +21,7 @@ Handler: TypeAlias = Callable[..., Awaitable[Any]]
 TIMEOUT_S = 120.0  # a map may first have to be fetched from another replica
 MAX_QUESTION_BYTES = 1 << 26
 CALLER = web.RequestKey("caller", str)
-COMMANDS = "/v1/commands"
+COMMANDS, MAINTENANCE = "/v1/commands", "/v1/maintenance"
 
 
 @dataclass
@@ -68,7 +68,7 @@ class Route:
             if p.name != "body"
         ]
         self.only_reads = method == "GET" or path.startswith("/v1/maps/")  # a map never changes
-        acting = Scope.OPERATE if path == COMMANDS else Scope.TRACE
+        acting = Scope.OPERATE if path.startswith((COMMANDS, MAINTENANCE)) else Scope.TRACE
         self.scope = Scope.READ if self.only_reads else acting
         self.query = msgspec.defstruct("Query", fields)
 

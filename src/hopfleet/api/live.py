@@ -34,6 +34,7 @@ class Aim(NamedTuple):
     target: addresses.Address
     look: int = LOOK
     route: DetailedRoute | None = None
+    flow: int = 0
 
     @property
     def dark_ends(self) -> Sequence[str]:

@@ -84,6 +84,7 @@ def _events(seen: Monitoring) -> Iterator[Metric]:
         "kind",
         still_open,
     )
+    yield _gauge("planned_events", "Those that it leaves out for maintenance.", seen.planned)
     yield _gauge("monitor_silent_seconds", "Since the monitor last reported.", seen.silent_s)
     unwatched = {str(why): [*seen.unwatched.values()].count(why) for why in Blindness}
     yield _family("unwatched_vantages", "That run, but cannot monitor.", "why", unwatched)
@@ -102,6 +103,7 @@ def _pairs(readings: Sequence[Reading]) -> Iterator[Metric]:
 
     yield family("reachable", "Whether a watched pair gets as far as mapped.", lambda r: r.reached)
     yield family("path_changed", "Whether it has left the mapped path.", lambda r: not r.as_mapped)
+    yield family("planned", "Whether maintenance explains that.", lambda r: r.planned)
     yield family("hops", "The length of its path.", lambda r: len(r.hops))
     yield family("rtt_seconds", "To its farthest responder.", lambda r: r.rtt_ms and r.rtt_ms / 1e3)
     yield family("loss_ratio", "Of its round trips, at lossy links.", lambda r: r.loss)

@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Iterator, Sequence
 
-from hopfleet.api.answers import LiveHop, LiveTrace
+from hopfleet.api.answers import DrainCheck, LiveHop, LiveTrace
 from hopfleet.core.probes import PORT_UNREACHABLE
 from hopfleet.evidence.loss import LIMIT_COST, Count
 from hopfleet.maps.render import basis, milliseconds, source, table, unreachable
@@ -68,6 +68,20 @@ def tally(traces: Sequence[LiveTrace], failed: int) -> str:
     slow, lossy = sum(bool(it.slower) for it in traces), sum(bool(it.lossy) for it in traces)
     troubles = f" Slower than mapped: {slow:,}." * bool(slow) + f" Lossy: {lossy:,}." * bool(lossy)
     return f"Of {len(traces) + failed:,}: {', '.join(parts)}.{troubles}"
+
+
+def drain_check(check: DrainCheck) -> Iterator[str]:
+    yield f"{len(check.crossing)} of {check.flows} flows still cross {check.subject}"
+    for some, words in (
+        (check.crossing, ""),
+        (check.silent, "cannot tell of {}, as nothing answers where they crossed"),
+        (check.cut_off, "{} end otherwise than in the map"),
+    ):
+        yield from [words.format(len(some))] * bool(some and words)
+        yield from (f"  {line}" for each in some for line in in_brief(each))
+    yield from [f"{len(check.failures)} could not be traced"] * bool(check.failures)
+    yield from (f"  {each}" for each in check.failures)
+    yield f"these flows crossed it in map {check.map}"
 
 
 def _counts(hop: LiveHop) -> tuple[str, str, str]:

@@ -14,7 +14,7 @@ from aiohttp import web
 from aiohttp.abc import AbstractStreamWriter
 from msgspec import Meta
 
-from hopfleet.api import answers, event_routes, metrics, trace_routes
+from hopfleet.api import answers, event_routes, maintenance_routes, metrics, trace_routes
 from hopfleet.api.answers import HEALTH, MAX_ROWS, STUDY_TIMEOUT_S
 from hopfleet.api.calls import CALLER, COMMANDS, Call, Routes
 from hopfleet.api.library import LOOKUP_TIMEOUT_S
@@ -73,7 +73,7 @@ Since: TypeAlias = Annotated[
 ]
 
 
-ROUTES = Routes(event_routes.ROUTES + trace_routes.ROUTES)
+ROUTES = Routes(event_routes.ROUTES + trace_routes.ROUTES + maintenance_routes.ROUTES)
 route = ROUTES.add
 
 

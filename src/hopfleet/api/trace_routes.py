@@ -38,7 +38,8 @@ async def trace(call: Call, body: answers.TraceRequest) -> answers.LiveTrace:
     """A traceroute, now, under the fleet's leases, compared with the latest map. It enters none."""
     async with asyncio.timeout(TIMEOUT_S):
         version, aim = await _aim(call, body)
-        results = await _walk(call.backend, body, aim)
+        aim = aim._replace(look=0) if body.thorough else aim
+        results = await walk(call.backend, body.vantage, aim, is_first=bool(body.count))
     if body.count:
         found = await _count(call.backend, body, Counts(aim, results, body.count))
     else:
@@ -64,12 +65,15 @@ async def _aim(call: Call, body: answers.TraceRequest) -> tuple[int, live.Aim]:
     return version, aim
 
 
-async def _walk(backend: Backend, body: answers.TraceRequest, aim: live.Aim) -> list[Result]:
-    results = await backend.trace(body.vantage, aim.target, 0 if body.thorough else aim.look)
-    found = live.live_trace(body.vantage, aim.target, results)
-    if found.provisional and found.last_hop not in aim.dark_ends and not body.count:
+async def walk(
+    backend: Backend, vantage: str, aim: live.Aim, is_first: bool = False
+) -> list[Result]:
+    """A silence is made sure of, unless the map has it too, or this `is_first` of many probes."""
+    results = await backend.trace(vantage, aim.target, aim.look, aim.flow)
+    found = live.live_trace(vantage, aim.target, results)
+    if found.provisional and found.last_hop not in aim.dark_ends and not is_first:
         with suppress(HopfleetError):  # then it stays provisional, and says so
-            return await backend.trace(body.vantage, aim.target, 0)
+            return await backend.trace(vantage, aim.target, 0, aim.flow)
     return results
 
 

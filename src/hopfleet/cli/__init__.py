@@ -14,6 +14,7 @@ from hopfleet.cli import (
     events,
     fleet,
     lab,
+    maintenance,
     maps,
     operate,
     panel,
@@ -85,3 +86,4 @@ for family in (
     lab,
 ):
     app.add_typer(family.app)
+app.add_typer(maintenance.app, name="maintenance")

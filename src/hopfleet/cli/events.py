@@ -1,20 +1,15 @@
 """`hopfleet events`."""
 
-import re
 import sys
-import time
 from contextlib import suppress
-from datetime import UTC, datetime
 from functools import partial
 from typing import Annotated
 
 import typer
 
-from hopfleet.cli.options import AsJson, ConfigFile, Credentials, SavedStateDir, show
+from hopfleet.cli.options import AsJson, ConfigFile, Credentials, SavedStateDir, moment_of, show
 from hopfleet.cli.sources import Apis, Source
 from hopfleet.core.errors import HopfleetError, InputError
-
-_SECONDS = {"s": 1, "m": 60, "h": 3600, "d": 86400}
 
 app = typer.Typer()
 
@@ -68,7 +63,9 @@ def events(
         if not found:
             raise InputError(f"event {id} has not happened, or is no longer kept")
         return show(found, as_json, render.in_full)
-    query = Query(int(since)) if since.isdecimal() else Query(since=max(_moment(since), 0))
+    query = (
+        Query(int(since)) if since.isdecimal() else Query(since=max(moment_of(since, "--since"), 0))
+    )
     try:
         query = replace(query, router=router, prefix=prefix, asn=parse_asn(asn))
     except ValueError as error:
@@ -79,13 +76,3 @@ def events(
             warn("nothing is monitoring just now: that needs a map, and `monitor = true` or --stay")
     for event in read_events(source.event_page, query, follow=follow, warn=warn):
         show([event], as_json, render.line)
-
-
-def _moment(text: str) -> float:
-    if age := re.fullmatch(r"(\d+(?:\.\d+)?) ?([smhd])", text.lower()):
-        return time.time() - float(age[1]) * _SECONDS[age[2]]
-    try:
-        moment = datetime.fromisoformat(text)
-    except ValueError:
-        raise InputError(f"--since: {text!r} is not an age such as 2h, a time or an id") from None
-    return moment.replace(tzinfo=moment.tzinfo or UTC).timestamp()

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Annotated, Literal
 import msgspec
 import typer
 
-from hopfleet.cli.options import AsJson, only_one, show
+from hopfleet.cli.options import AsJson, Links, link_ends, only_one, show
 from hopfleet.cli.sources import Source, with_source
 from hopfleet.core.errors import InputError
 
@@ -143,10 +143,7 @@ def crossing(
 def drain(
     source: Source,
     routers: Annotated[list[str] | None, typer.Argument(help=_SUBJECT)] = None,
-    link: Annotated[
-        list[str] | None,
-        typer.Option(metavar="NEAR,FAR", help="Named as for `crossing`. Repeat it for each."),
-    ] = None,
+    link: Links = None,
     out: Annotated[
         Path | None,
         typer.Option(metavar="FILE", help="Write all pairs with no other known way here, as CSV."),
@@ -161,12 +158,7 @@ def drain(
     from hopfleet.maps.queries import traffic
     from hopfleet.maps.queries.export import refuse_inside, tables, write_files
 
-    if mistakes := [each for each in link or () if each.count(",") != 1]:
-        raise InputError(
-            f"--link {mistakes[0]!r} is not NEAR,FAR; for a name with a comma, give an address"
-        )
-    ends = (each.split(",") for each in link or ())
-    drained = routers or [], [(near.strip(), far.strip()) for near, far in ends]
+    drained = routers or [], link_ends(link)
     if client := source.client:
         version = client.manifest(source.number).id
         answer = client.drain(*drained, limit, version)

@@ -52,6 +52,20 @@ def find_fleet(config: Path | None, state: Path | None, otherwise: str) -> Fleet
     raise InputError(f"name the fleet with --config, --state, or {otherwise} and --credentials")
 
 
+def find_client(
+    config: Path | None, state: Path | None, apis: list[str] | None, credentials: Path | None
+) -> "Client":
+    """Of a running fleet."""
+    from hopfleet.client import Client
+
+    if not apis or (not credentials and (config or state)):
+        fleet = find_fleet(config, state, "--api")
+        apis, credentials = apis or fleet.apis, credentials or fleet.credentials
+    if not apis:
+        raise InputError("this goes through the HTTP API, and this fleet serves none")
+    return Client(apis, credentials)
+
+
 @dataclass
 class Source:
     """Its fields are options. The environment may name a `config`, so any other goes first."""

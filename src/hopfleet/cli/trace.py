@@ -11,15 +11,13 @@ import typer
 
 from hopfleet.cli.operate import State
 from hopfleet.cli.options import AsJson, ConfigFile, Credentials, show
-from hopfleet.cli.sources import Apis, find_fleet
+from hopfleet.cli.sources import Apis, find_client
 from hopfleet.core.errors import HopfleetError, InputError
 
 if TYPE_CHECKING:
     from collections.abc import Callable
 
     from hopfleet.api.answers import LiveTrace
-
-TRACES_AT_ONCE = 32  # half of what a fleet runs
 
 app = typer.Typer()
 
@@ -69,19 +67,13 @@ def trace(
     Named vantages show every hop; other choices show a line for each pair. No result enters a map.
     """
     from hopfleet.api.answers import MAX_COUNT, MAX_TRACED
-    from hopfleet.client import Client
 
     choices = list(filter(None, (target, pairs, crossing, event)))
     if len(choices) != 1 or bool(target) != bool(vantage):
         raise InputError("give one of --vantage NAME TARGET, --pairs, --crossing and --event")
     if count > MAX_COUNT:
         raise InputError(f"--count is {MAX_COUNT} at most")
-    if not api or (not credentials and (config or state)):
-        fleet = find_fleet(config, state, "--api")
-        api, credentials = api or fleet.apis, credentials or fleet.credentials
-    if not api:
-        raise InputError("a live trace goes through the HTTP API, and this fleet serves none")
-    client = Client(api, credentials)
+    client = find_client(config, state, api, credentials)
     is_brief = not vantage or any(map(_is_pattern, vantage))
     if target and vantage:
         agents = [each.name for each in client.status().agents] if is_brief else []
@@ -119,6 +111,7 @@ def _trace_all(
 ) -> None:
     """One that fails holds back no other, and the first failure is raised at the end."""
     from hopfleet.api import render
+    from hopfleet.api.answers import TRACES_AT_ONCE
 
     pool, traces, failures = ThreadPoolExecutor(TRACES_AT_ONCE), [], []
     try:

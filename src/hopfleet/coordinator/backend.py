@@ -22,6 +22,7 @@ from hopfleet.core.access import Entry
 from hopfleet.core.bookings import TRACE_TIMEOUT_S
 from hopfleet.core.errors import OUT_OF_TIME, HopfleetError, InputError
 from hopfleet.core.events import Monitoring
+from hopfleet.core.maintenance import Window
 from hopfleet.core.orders import Obeyed, Order
 from hopfleet.core.probes import Repeat, Result
 from hopfleet.core.status import FleetStatus
@@ -91,15 +92,24 @@ class FleetBackend:
     async def events(self, query: Query) -> Page:
         return await reporting.ask_leader(self._view, reporting.READ, query)
 
+    async def maintain(self, window: Window) -> Window:
+        leader = await _patiently(self._leader)
+        try:
+            return await leader.call(reporting.MAINTAIN, window, ANSWER_TIMEOUT_S)
+        except Refused as error:
+            raise InputError(str(error)) from None
+
     async def monitoring(self) -> Monitoring | None:
         with suppress(RpcError, TimeoutError):
             async with asyncio.timeout(ASK_TIMEOUT_S):
                 return await reporting.ask_leader(self._view, reporting.MONITORING, None)
         return None
 
-    async def trace(self, vantage: str, target: addresses.Address, look: int = 0) -> list[Result]:
+    async def trace(
+        self, vantage: str, target: addresses.Address, look: int = 0, flow: int = 0
+    ) -> list[Result]:
         await _patiently(self._ask_for_shard)
-        return await _patiently(partial(self._trace, calls.Trace(vantage, target, look)))
+        return await _patiently(partial(self._trace, calls.Trace(vantage, target, look, flow=flow)))
 
     async def repeat(
         self, vantage: str, target: addresses.Address, repeats: Sequence[Repeat]

@@ -35,6 +35,7 @@ class Trace(msgspec.Struct):
     target: Address
     look: int = 0  # silent hops that end it provisionally; 0 to wait for certainty
     repeats: tuple[Repeat, ...] = ()  # to send in its place
+    flow: int = 0
 
 
 class Health(msgspec.Struct):

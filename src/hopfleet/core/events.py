@@ -104,6 +104,8 @@ class Event(msgspec.Struct, frozen=True, kw_only=True):
     loss: float | None = None  # of a lossy link: the share of round trips across it that it drops
     routers: dict[str, str] = {}  # the listed names of the addresses that it mentions
     labels: dict[str, str] = {}  # of those addresses, and of its vantages, prefixes and origins
+    planned: bool = False  # declared maintenance explains it
+    overdue: bool = False  # it repeats a planned one, which has outlasted that
 
     @property
     def places(self) -> set[str]:
@@ -153,6 +155,8 @@ class Reading(msgspec.Struct, frozen=True):
     hops: Hops
     rtt_ms: float | None  # to the farthest responder
     loss: float = 0.0  # the share of its round trips that links with an open event drop
+    mapped: Hops = ()  # the path that it has left
+    planned: bool = False  # and declared maintenance explains that; set by the leader
 
     @property
     def pair(self) -> str:
@@ -190,5 +194,6 @@ class Monitoring(msgspec.Struct, kw_only=True):
     readings: list[Reading]
     backlog: int  # of the webhook
     dropped: int  # from that, untaken
+    planned: int = 0  # open events that `open` leaves out for maintenance
     unwatched: dict[str, Blindness] = {}  # by vantage
     unwatched_links: int = 0

@@ -9,7 +9,9 @@ from operator import attrgetter
 import msgspec
 from msgspec.structs import replace
 
+from hopfleet.core.errors import InputError
 from hopfleet.core.events import RETURNS, Blindness, Event, Kind, Reading, Witness
+from hopfleet.core.maintenance import GRACE_S, MAX_WINDOWS, Window
 
 MAX_KEPT = 10_000  # the latest; also the longest queue for the webhook
 MAX_OPEN = 10_000
@@ -24,6 +26,7 @@ class LogEntry(msgspec.Struct, omit_defaults=True):
     joined: dict[str, list[Witness]] = {}
     readings: list[Reading] = []
     retired: set[str] | None = None
+    maintenance: list[Window] | None = None
 
 
 class Page(msgspec.Struct):
@@ -33,6 +36,7 @@ class Page(msgspec.Struct):
     monitoring: bool = False  # a monitor is at work, so more may come
     unwatched: dict[str, Blindness] = {}  # the vantages that it cannot watch from
     unwatched_links: int = 0  # that none of the others is known to cross
+    maintenance: list[Window] = []  # that has not ended
 
 
 class Query(msgspec.Struct, frozen=True):
@@ -62,6 +66,8 @@ class EventLog(msgspec.Struct):
     released: dict[int, list[Witness]] = {}  # the same by the event's id, once it has ended
     retired: set[str] = set()  # open subjects whose targets or vantages have all left the job
     astray: dict[str, Reading] = {}  # the last of each watched pair that is not as it should be
+    maintenance: list[Window] = []  # until each one's grace is over
+    last_window: int = 0
 
     @classmethod
     def replayed(cls, saved: Sequence[bytes]) -> "EventLog":
@@ -81,10 +87,49 @@ class EventLog(msgspec.Struct):
         news: list[Event] = []
         for event in reported:
             is_repeat = (event.subject, event.state, event.confirmed) in saved
-            if event.follows(lasts.get(event.subject)) and not is_repeat:
+            if event.follows(last := lasts.get(event.subject)) and not is_repeat:
+                event = replace(event, planned=self._is_planned(event, last), overdue=False)
                 lasts[event.subject] = event
                 news.append(replace(event, id=self.latest + len(news) + 1))
         return news
+
+    def _is_planned(self, event: Event, last: Event | None) -> bool:
+        """Whoever was told of a subject's last event is told of its next."""
+        if last and last.state and not (last.planned and event.state):
+            return last.planned
+        meanwhile = (
+            it
+            for it in self.maintenance
+            if it.since <= event.confirmed and event.first_seen <= it.until
+        )
+        return any(each.covers(event) for each in meanwhile)
+
+    def is_excused(self, event: Event, now: float) -> bool:
+        """An open one, which may be older than its maintenance."""
+        windows = (it for it in self.maintenance if it.holds(now) and it.covers(event))
+        return any(event.first_seen <= each.until for each in windows)
+
+    def overdue(self, now: float) -> list[Event]:
+        """Planned outages and losses that have outlasted their maintenance, once more as news."""
+        planned = (it for it in self.open.values() if it.planned and it.outlasts_maps)
+        late = (
+            it for it in planned if not (it.subject in self.retired or self.is_excused(it, now))
+        )
+        return [
+            replace(each, id=id, planned=False, overdue=True)
+            for id, each in enumerate(late, self.latest + 1)
+        ]
+
+    def maintained(self, window: Window, now: float) -> list[Window]:
+        """All, with this one last. One that has an id only gets its new end."""
+        kept = {each.id: each for each in self.maintenance if now < each.until + GRACE_S}
+        if not window.id and len(kept) >= MAX_WINDOWS:
+            raise InputError(f"{MAX_WINDOWS:,} works of maintenance are declared already")
+        if window.id and window.id not in kept:
+            raise InputError(f"maintenance {window.id} was not declared, or has ended")
+        if window.id:
+            window = replace(kept.pop(window.id), until=window.until)
+        return [*kept.values(), replace(window, id=window.id or self.last_window + 1)]
 
     def entry_for(
         self,
@@ -116,7 +161,10 @@ class EventLog(msgspec.Struct):
         further = self.released | {self.open[it].id: some for it, some in self.joined.items()}
         for id in further.keys() & kept:
             kept[id] = replace(kept[id], witnesses=(*kept[id].witnesses, *further[id]))
-        return [each for _, each in sorted(kept.items()) if each.subject in subjects]
+        # To a monitor, an overdue event is the same as the one that it repeats.
+        planned = {(it.subject, it.confirmed) for it in kept.values() if it.planned}
+        told = (it for _, it in sorted(kept.items()) if it.subject in subjects)
+        return [it for it in told if not (it.overdue and (it.subject, it.confirmed) in planned)]
 
     def standing(self, mapped_at: float) -> list[Event]:
         """The open ones that are news."""
@@ -150,6 +198,9 @@ class EventLog(msgspec.Struct):
                 self.astray[reading.pair] = reading
         if record.retired is not None:
             self.retired = record.retired
+        if record.maintenance is not None:
+            self.maintenance = record.maintenance
+            self.last_window = max([self.last_window, *(each.id for each in self.maintenance)])
         if record.delivered is not None:
             self.delivered = record.delivered
         self.dropped += max(self.backlog - MAX_KEPT, 0)

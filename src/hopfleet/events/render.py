@@ -5,6 +5,7 @@ from datetime import UTC, datetime
 from itertools import zip_longest
 
 from hopfleet.core.events import Event, Kind
+from hopfleet.core.maintenance import Window
 from hopfleet.maps.answers import DetailedRoute
 from hopfleet.maps.render import noted, table
 
@@ -47,7 +48,16 @@ def headline(event: Event) -> str:
             text += f"; or else {_alternatives(event)} does" if event.alternatives else ""
         case Kind.LOSS:
             text = f"link {link} has stopped losing packets"
-    return text + ", and is flapping" * event.flapping
+    text += ", and is flapping" * event.flapping
+    return (
+        text + ", as planned" * event.planned + ", though its maintenance is over" * event.overdue
+    )
+
+
+def window(it: Window) -> Iterator[str]:
+    subject = noted(", ".join([*it.routers, *map(" <> ".join, it.links)]), it.note)
+    when = f"from {moment(it.since)} until {moment(it.until)}"
+    yield f"maintenance {it.id}: {subject} {when}, by {it.by}"
 
 
 def _labelled(event: Event, key: str) -> str:

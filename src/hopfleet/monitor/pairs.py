@@ -162,9 +162,10 @@ class Pairs:
         is_longer = course.top > pair.mapped.top and self._was_lost(pair)
         hops = pair.mapped.hops if as_mapped and not is_longer else course.hops
         now, loss = self._prober.now, self._losses.of(self._numbers[pair])
+        left = () if as_mapped else written(pair.mapped.hops)
         self._unread.discard(pair)
         self.readings[pair] = Reading(
-            *pair.names, now, reached, as_mapped, written(hops), rtt_ms, loss
+            *pair.names, now, reached, as_mapped, written(hops), rtt_ms, loss, left
         )
         if reached and hops and rtt_ms:
             self._latencies[subject_of(*pair.names)].take(hops, course.arrives, rtt_ms)

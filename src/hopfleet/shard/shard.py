@@ -265,7 +265,12 @@ class Shard:
         self.prober.attendance.excuse(job.departed)
 
     def trace(
-        self, vantage: str, target: Address, look: int = 0, repeats: Sequence[Repeat] = ()
+        self,
+        vantage: str,
+        target: Address,
+        look: int = 0,
+        repeats: Sequence[Repeat] = (),
+        number: int = 0,
     ) -> Future[list[Result] | HopfleetError]:
         """A live traceroute, ahead of the round's work. It enters no findings. Poll `.done`.
         With `repeats`, it asks just those hops."""
@@ -277,7 +282,7 @@ class Shard:
         if target in self.prober.blocklist:
             raise InputError(f"{text(target)} is on the blocklist")
         method = Method[self._job.settings.protocol.upper()]
-        flow = Flow(names.index(vantage), method, target, 0, purpose=None)
+        flow = Flow(names.index(vantage), method, target, number, purpose=None)
         if repeats:
             return self.prober.tasks.spawn(count_live(self._live, flow, vantage, repeats))
         return self.prober.tasks.spawn(trace_live(self._live, flow, vantage, look))

@@ -27,15 +27,21 @@ export async function followEvents(signal) {
   }
 }
 
-export function drawMonitoring({ monitoring, unwatched = {} }) {
+export function drawMonitoring({ monitoring, unwatched = {}, maintenance = [] }) {
   const blind = Object.entries(unwatched).map(([vantage, why]) => `${vantage} (${why})`);
   return [
     html("span", { class: monitoring ? "chip good" : "chip" }, monitoring ? "monitoring" : "not monitoring"),
     monitoring && blind.length > 0 && [" ", html("span", { class: "chip warn", title: blind.join(", ") }, `but not from ${plural(blind.length, "vantage")}`)],
+    maintenance.map(({ routers, links, since, until, note: why, by }) => {
+      const subject = [...routers, ...links.map((ends) => ends.join(" <> "))].join(", ");
+      const title = [why, `from ${moment(since)}`, `by ${by}`].filter(Boolean).join(", ");
+      return [" ", html("span", { class: "chip", title }, `maintenance of ${subject} until ${moment(until)}`)];
+    }),
   ];
 }
 
-const mood = ({ kind, state }) => (["link_down", "router_down", "unreachable"].includes(kind) || state === "lossy" ? "bad" : state ? "warn" : "good");
+const isFailure = ({ kind, state }) => ["link_down", "router_down", "unreachable"].includes(kind) || state === "lossy";
+const mood = (event) => (isFailure(event) && !event.planned ? "bad" : event.state ? "warn" : "good");
 const label = ({ kind, state }) => (kind === "loss" && !state ? "loss ended" : kind.replace("_", " "));
 const chip = (event) => html("a", { class: `chip ${mood(event)}`, ...leadsTo({ event: event.id }) }, label(event));
 
@@ -58,6 +64,8 @@ function where(event) {
     far && !router && ["→ ", named(event, far), labelOf(event, far)],
     before !== null && after !== null && `${milliseconds(before)} to ${milliseconds(after)}`,
     loss > 0 && `loses ${Math.round(100 * loss)}%`,
+    event.planned && html("span", { class: "chip" }, "planned"),
+    event.overdue && html("span", { class: "chip bad" }, "its maintenance is over"),
     flapping && html("span", { class: "chip warn" }, "flapping"),
     idle && html("span", { class: "chip warn" }, "or only idle"),
   ];

@@ -389,7 +389,9 @@ class _ShardRole(_Role):
         if self._traces >= MAX_TRACES:
             raise Unavailable(f"{MAX_TRACES} live traces are running already")
         try:
-            results = self.planner.trace(trace.vantage, trace.target, trace.look, trace.repeats)
+            results = self.planner.trace(
+                trace.vantage, trace.target, trace.look, trace.repeats, trace.flow
+            )
         except InputError as error:
             raise Refused(str(error)) from None
         began = monotonic()

@@ -8,6 +8,8 @@ from collections import Counter
 from collections.abc import Callable, Collection, Sequence
 from typing import NoReturn
 
+from msgspec.structs import replace
+
 from hopfleet.control.role_lease import holders
 from hopfleet.coordinator import calls
 from hopfleet.coordinator.catalogue import Catalogue
@@ -15,11 +17,12 @@ from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.rounds import reporting
 from hopfleet.coordinator.state import read_state
 from hopfleet.coordinator.view import View
-from hopfleet.core.errors import HopfleetError
+from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.events import READING_S, Blindness, Event, Monitoring, Reading
+from hopfleet.core.maintenance import Window
+from hopfleet.events import render
 from hopfleet.events.log import EventLog, LogEntry, Page, Query, encoded
-from hopfleet.events.render import headline
-from hopfleet.net import Peer, Server, Unavailable
+from hopfleet.net import Peer, Refused, Server, Unavailable
 from hopfleet.store.chain import Chain
 from hopfleet.store.transfer import together
 
@@ -73,8 +76,16 @@ class EventWriter:
         self._heard_at = now = time.monotonic()
         self._readings |= {each.pair: (now, each) for each in readings}
         is_astray = self.saved.astray or any(each.is_astray for each in readings)
-        if events or is_astray or {*retired} != self.saved.retired:
+        is_due = self.saved.last_window and self.saved.overdue(time.time())
+        if events or is_astray or is_due or {*retired} != self.saved.retired:
             await self._save(LogEntry(events, readings=[*readings], retired={*retired}))
+
+    async def maintain(self, window: Window) -> Window:
+        """Declare one, or move its end. Callers take turns."""
+        windows = self.saved.maintained(window, time.time())
+        await self._save(LogEntry(maintenance=windows))
+        log.info("%s", *render.window(windows[-1]))
+        return windows[-1].shown
 
     async def history(self, since: float) -> list[Event]:
         """With all that was reported before."""
@@ -85,6 +96,7 @@ class EventWriter:
         page = self.saved.page(query)
         page.monitoring = time.monotonic() < self._heard_at + SILENT_S
         page.unwatched, page.unwatched_links = self.unwatched, self.unwatched_links
+        page.maintenance = [it.shown for it in self.saved.maintenance if time.time() < it.until]
         return page
 
     def monitoring(self, mapped_at: float) -> Monitoring:
@@ -92,11 +104,15 @@ class EventWriter:
         self._readings = {
             k: last for k, last in self._readings.items() if now < last[0] + READING_S
         }
+        standing, windows = saved.standing(mapped_at), saved.maintenance
+        windows = [each for each in windows if each.holds(time.time())]
+        unplanned = [each for each in standing if not saved.is_excused(each, time.time())]
         return Monitoring(
             silent_s=now - self._heard_at,
             totals=saved.totals,
-            open=Counter(each.kind for each in saved.standing(mapped_at)),
-            readings=[reading for _, reading in self._readings.values()],
+            open=Counter(each.kind for each in unplanned),
+            planned=len(standing) - len(unplanned),
+            readings=[_marked(each, windows) for _, each in self._readings.values()],
             backlog=saved.backlog if self._config.webhook else 0,
             dropped=saved.dropped,
             unwatched=self.unwatched,
@@ -147,15 +163,17 @@ class EventWriter:
     async def _append(self, record: LogEntry) -> None:
         if not self._chain.link or self._entries >= LINK_ENTRIES or self._has_gone_back(self.saved):
             await self._take_over()
-        if record.delivered is None:
+        if record.delivered is None and record.maintenance is None:
             record = self.saved.entry_for(record.events, record.readings, record.retired)
+            if self.saved.last_window and not record.events:
+                record.events = self.saved.overdue(time.time())
         if record != LogEntry():
             await self._chain.append(encoded(record))
             self._entries += len(record.events) or 1
             self.saved.apply(record)
             self._grown.set()
         for event in record.events:
-            log.info("event %d: %s", event.id, headline(event))
+            log.info("event %d: %s", event.id, render.headline(event))
 
     async def _deliver(self) -> None:
         """One at a time and in order. Only one that is under way at a failover is sent again."""
@@ -172,7 +190,8 @@ class EventWriter:
             try:
                 if not self.leads():
                     raise Unavailable("this replica may no longer be the leader")
-                await webhook.post(event)
+                if not event.planned:
+                    await webhook.post(event)
             except HopfleetError as error:
                 log.warning("the webhook has not taken event %d: %s", event.id, error)
                 await asyncio.sleep(wait_s)
@@ -180,6 +199,11 @@ class EventWriter:
             else:
                 await self._save(LogEntry(delivered=event.id))
                 wait_s = LEAST_RETRY_S
+
+
+def _marked(reading: Reading, windows: Sequence[Window]) -> Reading:
+    is_planned = any(each.explains(reading.mapped, reading.hops) for each in windows)
+    return replace(reading, planned=True) if is_planned else reading
 
 
 async def _is_held(view: View, office: calls.Office) -> bool:
@@ -219,6 +243,14 @@ def mount_events(server: Server, view: View, writer: Callable[[], EventWriter | 
         async with turn:
             return await ready().history(since)
 
+    async def maintain(window: Window, _: Peer) -> Window:
+        async with turn:
+            try:
+                return await ready().maintain(window)
+            except InputError as error:
+                raise Refused(str(error)) from None
+
+    server.handle(reporting.MAINTAIN, maintain)
     server.handle(calls.REPORT, take)
     server.handle(calls.HISTORY, tell)
     server.handle(calls.OPEN, lambda *_: list(ready().saved.open.values()))
