@@ -12,12 +12,14 @@ from urllib.error import HTTPError
 from urllib.request import Request, urlopen
 
 import pytest
+from msgspec.structs import replace
 from playwright.sync_api import expect
 
 from hopfleet.api import feed
 from hopfleet.client import Client, NotFound, Unavailable
-from hopfleet.core.errors import HopfleetError
+from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.events import Example, Kind
+from hopfleet.core.maintenance import Window
 from hopfleet.events.log import EventLog, LogEntry, Query
 from tests.support.events import change
 from tests.support.maps import ip, prefix
@@ -190,3 +192,33 @@ def test_the_page_shows_events_as_they_come(url, fleet, page):
     page.click("#path-form button")
     expect(page.locator("#path")).to_contain_text(ip(5))
     expect(page.locator("#path-events")).to_be_empty()
+
+
+def test_the_page_shows_loss_names_and_maintenance_as_text(url, fleet, page):
+    names = {"routers": {ip(2): "<i>a"}, "labels": {ip(6): "<b>CID 7"}}
+    fleet.report(
+        change("x", "lossy", NOW, kind=Kind.LOSS, near=ip(2), far=ip(6), loss=0.3, **names)
+    )
+    window = Window(id=1, routers=("<u>b",), since=NOW, until=NOW + 1e5)
+
+    async def events(query):
+        return replace(fleet.log.page(query), maintenance=[window])
+
+    fleet.events = events
+    page.goto(url)
+    expect(page.locator("#event-list tr").nth(1)).to_contain_text(
+        f"<i>a → {ip(6)} <b>CID 7 loses 30%"
+    )
+    expect(page.locator("#monitoring")).to_contain_text("maintenance of <u>b until")
+
+
+def test_only_an_operator_declares_maintenance(url, fleet, credentials):
+    fleet.maintain = AsyncMock(side_effect=lambda window: window.shown)
+    operator, until = Client(url, token=fleet.grant("ops", "operate")), time.time() + 60
+    assert operator.declare([ip(7)], [], until, note="a\nb").note == "a b"
+    assert fleet.maintain.call_args.args[0].covers(DOWN)
+    with pytest.raises(HopfleetError, match="operate"):
+        Client(url, credentials).declare([ip(7)], [], until)
+    for routers, end, why in (["x"], until, "no inventory router"), ([ip(7)], NOW, "must end"):
+        with pytest.raises(InputError, match=why):
+            operator.declare(routers, [], end)
