@@ -17,7 +17,7 @@ from playwright.sync_api import expect
 
 from hopfleet.api import feed
 from hopfleet.client import Client, NotFound, Unavailable
-from hopfleet.core.errors import HopfleetError, InputError
+from hopfleet.core.errors import HopfleetError
 from hopfleet.core.events import Example, Kind
 from hopfleet.core.maintenance import Window
 from hopfleet.events.log import EventLog, LogEntry, Query
@@ -213,12 +213,11 @@ def test_the_page_shows_loss_names_and_maintenance_as_text(url, fleet, page):
 
 
 def test_only_an_operator_declares_maintenance(url, fleet, credentials):
-    fleet.maintain = AsyncMock(side_effect=lambda window: window.shown)
-    operator, until = Client(url, token=fleet.grant("ops", "operate")), time.time() + 60
-    assert operator.declare([ip(7)], [], until, note="a\nb").note == "a b"
-    assert fleet.maintain.call_args.args[0].covers(DOWN)
-    with pytest.raises(HopfleetError, match="operate"):
-        Client(url, credentials).declare([ip(7)], [], until)
-    for routers, end, why in (["x"], until, "no inventory router"), ([ip(7)], NOW, "must end"):
-        with pytest.raises(InputError, match=why):
-            operator.declare(routers, [], end)
+    fleet.maintain = AsyncMock(side_effect=lambda window: window)
+    operator = Client(url, token=fleet.grant("ops", "operate"))
+    declared = operator.declare(["a"], [("b", "c")], NOW, note="d")
+    assert (declared.routers, declared.links, declared.until) == (("a",), (("b", "c"),), NOW)
+    assert "ops" in declared.by and operator.end_maintenance(3).id == 3
+    for order in lambda it: it.declare(["a"], [], NOW), lambda it: it.end_maintenance(3):
+        with pytest.raises(HopfleetError, match="operate"):
+            order(Client(url, credentials))

@@ -6,6 +6,7 @@ import time
 import pytest
 from msgspec.structs import replace
 
+from hopfleet.core import maintenance
 from hopfleet.core.errors import InputError
 from hopfleet.core.events import Example, Kind, Link, Reading
 from hopfleet.core.maintenance import GRACE_S, Place, Window
@@ -87,7 +88,8 @@ def test_it_outlasts_a_leader_and_keeps_webhook_and_alerts_quiet(cluster, monkey
         await leader.report([change(n, at=now, near="a1", far=n) for n in ("b1", "c")], [reading])
         seen = leader.monitoring(0)
         assert (seen.open, seen.planned, seen.readings[0].planned) == ({"link_down": 1}, 1, True)
-        await leader.maintain(replace(declared, until=now - GRACE_S))
+        await leader.maintain(Window(id=declared.id))
+        monkeypatch.setattr(maintenance, "GRACE_S", 0.0)
         await leader.report([])
         assert leader.monitoring(0).open == {"link_down": 2}
         with pytest.raises(InputError, match="has ended"):

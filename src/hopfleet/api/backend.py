@@ -57,7 +57,7 @@ class Backend(Protocol):
     async def events(self, query: Query) -> Page: ...
 
     async def maintain(self, window: Window) -> Window:
-        """Declare one or, if it has an id, move its end. It is sent once."""
+        """Declare one or, if it has an id, end that. It is sent once."""
 
     async def monitoring(self) -> Monitoring | None:
         """None when there is no fleet, or no leader."""

@@ -2,9 +2,7 @@
 
 import asyncio
 import logging
-import time
 
-from aiohttp import web
 from msgspec.structs import replace
 
 from hopfleet.api import answers, live
@@ -13,11 +11,9 @@ from hopfleet.api.trace_routes import walk
 from hopfleet.core import addresses
 from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.job import Prefix
-from hopfleet.core.labels import tidied
-from hopfleet.core.maintenance import LONGEST_S, MAX_ADDRESSES, Place, Window, crosses
+from hopfleet.core.maintenance import Place, Window, crosses
 from hopfleet.events.log import Query
 from hopfleet.maps.queries.drains.flows import SeenFlow, flows_across, places_of
-from hopfleet.maps.queries.traffic import MAX_DRAINED
 
 ROUTES = Routes()
 route = ROUTES.add
@@ -34,35 +30,22 @@ async def maintenance(call: Call) -> list[Window]:
 @route(MAINTENANCE, method="POST")
 async def declare(call: Call, body: answers.MaintenanceRequest) -> Window:
     """Work on routers and links. Their events are marked as planned, and page nobody."""
-    now = time.time()
-    if not (since := max(body.since, now)) < body.until <= now + LONGEST_S:
-        days = f"{LONGEST_S / 86400:.0f}"
-        raise InputError(f"maintenance must end after it begins, and within {days} days from now")
-    places = await call.library.study(
-        places_of, [await _latest(call, body)], body.routers, body.links
-    )
-    if sum(len(each.far) + len(each.near or ()) for each in places) > MAX_ADDRESSES:
-        raise InputError(f"that is more than {MAX_ADDRESSES:,} addresses")
-    window = Window(routers=body.routers, links=body.links, since=since, until=body.until)
-    window = replace(window, note=tidied(body.note), by=call.request[CALLER], places=places)
-    return await call.backend.maintain(window)
+    named = Window(routers=body.routers, links=body.links, note=body.note, by=call.request[CALLER])
+    return await call.backend.maintain(replace(named, since=body.since, until=body.until))
 
 
 @route(MAINTENANCE + "/{id:[0-9]{1,12}}/end", method="POST")
 async def end(call: Call) -> Window:
     """End it now, or call it off."""
-    id, now = int(call.request.match_info["id"]), time.time()
-    for window in await maintenance(call):
-        if window.id == id:
-            log.info("%s ends maintenance %d", call.request[CALLER], id)
-            return await call.backend.maintain(replace(window, until=now))
-    raise web.HTTPNotFound(reason=f"maintenance {id} was not declared, or has ended")
+    if not (id := int(call.request.match_info["id"])):
+        raise InputError("maintenance is numbered from 1")
+    return await call.backend.maintain(Window(id=id, by=call.request[CALLER]))
 
 
 @route("/v1/drain/check", method="POST", timeout_s=answers.COUNT_TIMEOUT_S)
 async def check_drain(call: Call, body: answers.DrainCheckRequest) -> answers.DrainCheck:
     """Trace flows that crossed some routers or links in the latest map, to see if they still do."""
-    library, version = call.library, await _latest(call, body)
+    library, version = call.library, await call.version("latest")
     places = await library.study(places_of, [version], body.routers, body.links, True)
     flows = await library.study(flows_across, [version], body.routers, body.links, body.limit)
     subject = ", ".join([*body.routers, *map(" <> ".join, body.links)])
@@ -101,9 +84,3 @@ def _sort(
         check.left.append(trace)
     else:
         check.silent.append(trace)
-
-
-async def _latest(call: Call, body: answers.DrainRequest) -> int:
-    if not 0 < len(body.routers) + len(body.links) <= MAX_DRAINED:
-        raise InputError(f"name from 1 to {MAX_DRAINED:,} routers and links")
-    return await call.version("latest")

@@ -4,7 +4,7 @@ from typing import Annotated
 
 import typer
 
-from hopfleet.cli.operate import State
+from hopfleet.cli.operate import State, find_operator, whoami
 from hopfleet.cli.options import AsJson, ConfigFile, Credentials, Links, link_ends, moment_of, show
 from hopfleet.cli.sources import Apis, find_client
 
@@ -30,11 +30,20 @@ def declare(
     as_json: AsJson = False,
 ) -> None:
     """Mark the events of routers and links as planned, until a time."""
+    from hopfleet.coordinator import calls
+    from hopfleet.core.maintenance import Window
     from hopfleet.events.render import window
 
-    times = moment_of(until, "--until", ahead=True), moment_of(since, "--from", ahead=True)
-    client = find_client(config, state, api, credentials)
-    show([client.declare(routers or [], link_ends(link), *times, note)], as_json, window)
+    end, start = moment_of(until, "--until", ahead=True), moment_of(since, "--from", ahead=True)
+    names, ends = (*(routers or ()),), (*link_ends(link),)
+    if api:
+        declared = find_client(config, state, api, credentials).declare(
+            names, ends, end, start, note
+        )
+    else:
+        wanted = Window(routers=names, links=ends, since=start, until=end, note=note, by=whoami())
+        declared = find_operator(config, state, None, credentials).ask(calls.MAINTAIN, wanted)
+    show([declared], as_json, window)
 
 
 @app.command("list")
@@ -61,9 +70,16 @@ def end(
     as_json: AsJson = False,
 ) -> None:
     """End one now, or call it off."""
+    from hopfleet.coordinator import calls
+    from hopfleet.core.maintenance import Window
     from hopfleet.events.render import window
 
-    show([find_client(config, state, api, credentials).end_maintenance(id)], as_json, window)
+    if api:
+        ended = find_client(config, state, api, credentials).end_maintenance(id)
+    else:
+        operator = find_operator(config, state, None, credentials)
+        ended = operator.ask(calls.MAINTAIN, Window(id=id, by=whoami()))
+    show([ended], as_json, window)
 
 
 @app.command()

@@ -95,7 +95,7 @@ class FleetBackend:
     async def maintain(self, window: Window) -> Window:
         leader = await _patiently(self._leader)
         try:
-            return await leader.call(reporting.MAINTAIN, window, ANSWER_TIMEOUT_S)
+            return await leader.call(calls.MAINTAIN, window, ANSWER_TIMEOUT_S)
         except Refused as error:
             raise InputError(str(error)) from None
 

@@ -16,6 +16,7 @@ from hopfleet.core.directory import Directory
 from hopfleet.core.events import Blindness, Event, Reading
 from hopfleet.core.history import Memory
 from hopfleet.core.job import Copy
+from hopfleet.core.maintenance import Window
 from hopfleet.core.orders import Command, Obeyed, Order
 from hopfleet.core.probes import Repeat, Result
 from hopfleet.core.reports import RouterLoad, ShardStatus
@@ -142,6 +143,7 @@ ACCESS: Method[Entry | None, list[Entry]] = Method(
     "replica.access", cast(type, Entry | None), list[Entry], callers=_STAFF
 )
 CONFIRM = Method("replica.confirm", Order, Obeyed, callers=_STAFF)  # a reload that ends a hold
+MAINTAIN = Method("replica.maintain", Window, Window, callers=_STAFF)
 FLEET_STATUS = Method("replica.status", type(None), FleetStatus, callers=_STAFF)
 FORECAST = Method("replica.forecast", type(None), Forecast, callers=_STAFF)
 IDENTITIES = Method(
@@ -171,7 +173,7 @@ BRIEF = Method("worker.brief", Briefing, WorkerReport)
 OFFER = Method("worker.offer", Offer, type(None))
 
 # All that a replica passes on for an operator, since it does so with its own certificate.
-FOR_OPERATORS = COMMAND, CONFIRM, ACCESS, FLEET_STATUS, FORECAST, IDENTITIES, LEADS
+FOR_OPERATORS = COMMAND, CONFIRM, MAINTAIN, ACCESS, FLEET_STATUS, FORECAST, IDENTITIES, LEADS
 
 # Shards and the keeper. The number is the round that the caller means.
 LEAVE = Method("role.leave", int, type(None))

@@ -40,6 +40,7 @@ from hopfleet.coordinator.replicas.roster import Roster
 from hopfleet.coordinator.replicas.stored_set import store_list
 from hopfleet.coordinator.rounds.events import EventWriter, mount_events
 from hopfleet.coordinator.rounds.leader import Leader
+from hopfleet.coordinator.rounds.maintenance import placed
 from hopfleet.coordinator.rounds.status import gather_identities, gather_status
 from hopfleet.coordinator.state import LEADER, STATE_KEY, Duty, Seat, decode_state, succession
 from hopfleet.coordinator.view import View
@@ -47,6 +48,7 @@ from hopfleet.core.access import Entry
 from hopfleet.core.directory import Directory
 from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.job import Copy
+from hopfleet.core.maintenance import Window
 from hopfleet.core.orders import Command, Obeyed, Order
 from hopfleet.core.release import RELEASE
 from hopfleet.core.status import Forecast
@@ -143,6 +145,7 @@ class _Replica:
         server.handle(calls.FORECAST, self._forecast)
         server.handle(calls.LEADS, lambda *_: bool(self._leader and self._leader.leads))
         server.handle(calls.COMMAND, lambda command, _: self._command(command))
+        server.handle(calls.MAINTAIN, self._maintain)
         server.handle(calls.ACCESS, self._change_access)
         server.handle(calls.CONFIRM, lambda order, _: self._as_leader(lambda it: it.confirm(order)))
         server.handle(calls.TAKE_INPUTS, lambda *_: self._as_leader(Leader.take_inputs))
@@ -281,6 +284,16 @@ class _Replica:
             return await act(self._leader)
         except (RoleLeaseLost, Fenced) as error:
             raise Unavailable(f"{self._name} is no longer the leader: {error}") from None
+        except HopfleetError as error:
+            raise Refused(str(error)) from None
+
+    async def _maintain(self, window: Window, _peer: Peer) -> Window:
+        if not window.id:
+            window = await self._aside("maintenance", placed, (self._view.state.version, window))
+        if not ((events := self._events) and events.is_ready and events.leads()):
+            raise Unavailable("the fleet's leader is changing")
+        try:
+            return await events.maintain(window)
         except HopfleetError as error:
             raise Refused(str(error)) from None
 

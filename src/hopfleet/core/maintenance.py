@@ -37,8 +37,8 @@ class Window(msgspec.Struct, frozen=True, kw_only=True):
     id: int = 0  # given when it is saved
     routers: tuple[str, ...] = ()
     links: tuple[tuple[str, str], ...] = ()
-    since: float
-    until: float
+    since: float = 0.0
+    until: float = 0.0
     note: str = ""
     by: str = ""
     places: tuple[Place, ...] = ()  # as the latest map had them then; left out of answers

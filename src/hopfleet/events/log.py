@@ -121,14 +121,14 @@ class EventLog(msgspec.Struct):
         ]
 
     def maintained(self, window: Window, now: float) -> list[Window]:
-        """All, with this one last. One that has an id only gets its new end."""
+        """All, with this one last. One that has an id is ended."""
         kept = {each.id: each for each in self.maintenance if now < each.until + GRACE_S}
         if not window.id and len(kept) >= MAX_WINDOWS:
             raise InputError(f"{MAX_WINDOWS:,} works of maintenance are declared already")
-        if window.id and window.id not in kept:
+        if window.id and not (window.id in kept and now < kept[window.id].until):
             raise InputError(f"maintenance {window.id} was not declared, or has ended")
         if window.id:
-            window = replace(kept.pop(window.id), until=window.until)
+            window = replace(kept.pop(window.id), until=now)
         return [*kept.values(), replace(window, id=window.id or self.last_window + 1)]
 
     def entry_for(

@@ -23,6 +23,10 @@ from hopfleet.planner.probing import Prober
 # The least of some repeats must be off by so many times their spread, on top of a change, twice.
 SPREADS = 3
 HOP_TIMINGS = 3  # of each hop, to see where a change begins
+_OF_ITS_END = (
+    *("state", "last_normal", "first_seen", "confirmed"),
+    *("example", "witnesses", "rtt_before_ms", "rtt_after_ms"),
+)
 
 
 class Timing(NamedTuple):
@@ -63,13 +67,13 @@ class Latency:
         self._usual, self._links, self._baseline = usual, links, mapped.wires.baseline
         self._hops_ms: dict[int, float] | None = None  # as usual; at first the round's
         self._first: Timing | None = None  # from before the events that are open
-        self._told_ms: float | None = None  # by the last of those
+        self._told: Event | None = None  # the last
         self._usual_at, self._is_timed = 0.0, False
 
     def resume(self, story: Sequence[Event], mapped_at: float) -> None:
         for event in story:
             before = self._first or Timing(event.rtt_before_ms or 0.0, 0.0)
-            self._first, self._told_ms = before if event.state else None, event.rtt_after_ms
+            self._first, self._told = before if event.state else None, event
         self._links.take(event, self._crosses)
         if (event.state or event.confirmed > mapped_at) and event.example:
             self._usual = Timing(event.rtt_after_ms or 0.0, 0.0)
@@ -131,21 +135,24 @@ class Latency:
             Kind.LATENCY, subject, state, when, self._prober.now, Touched(1, 1, 1)
         )
         far, baseline = self._way[max(self._way)], courses[0].wires.baseline
-        timed = parse(shown.target) if self._answers else far
+        timed, told = parse(shown.target) if self._answers else far, self._told
         event = replace(
             event,
             far=text(far),
             asn=baseline.asn(self._flow_hop.prefix),
             prefix=shown.prefix,
             vantage=shown.vantage,
-            rtt_before_ms=self._told_ms if usual is UNKNOWN else usual.least_ms,
+            rtt_before_ms=told.rtt_after_ms if told and usual is UNKNOWN else usual.least_ms,
             rtt_after_ms=now.least_ms,
             witnesses=(baseline.witness(self._timed, timed),),
         )
-        event = self._links.placed(event, courses[0], *place) if place else event
+        if told and told.links and not state:  # it ends where it began
+            event = replace(told, **{name: getattr(event, name) for name in _OF_ITS_END})
+        elif place:
+            event = self._links.placed(event, courses[0], *place)
         self._links.take(event, self._crosses)
         self._emit(event)
-        self._told_ms = now.least_ms
+        self._told = event
 
     def _crosses(self, far: str) -> bool:
         return parse(far) in self._way.values()

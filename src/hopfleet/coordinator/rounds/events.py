@@ -17,12 +17,12 @@ from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.rounds import reporting
 from hopfleet.coordinator.state import read_state
 from hopfleet.coordinator.view import View
-from hopfleet.core.errors import HopfleetError, InputError
+from hopfleet.core.errors import HopfleetError
 from hopfleet.core.events import READING_S, Blindness, Event, Monitoring, Reading
 from hopfleet.core.maintenance import Window
 from hopfleet.events import render
 from hopfleet.events.log import EventLog, LogEntry, Page, Query, encoded
-from hopfleet.net import Peer, Refused, Server, Unavailable
+from hopfleet.net import Peer, Server, Unavailable
 from hopfleet.store.chain import Chain
 from hopfleet.store.transfer import together
 
@@ -53,7 +53,7 @@ class EventWriter:
         self._config, self._chain = config, chain
         self._remembered, self._entries = remembered, 0
         self._waiting: asyncio.Queue[tuple[LogEntry, asyncio.Future[None]]] = asyncio.Queue()
-        self._grown = asyncio.Event()
+        self._grown, self._maintaining = asyncio.Event(), asyncio.Lock()
         self._heard_at = -math.inf
         self.unwatched: dict[str, Blindness] = {}
         self.unwatched_links = 0
@@ -81,10 +81,11 @@ class EventWriter:
             await self._save(LogEntry(events, readings=[*readings], retired={*retired}))
 
     async def maintain(self, window: Window) -> Window:
-        """Declare one, or move its end. Callers take turns."""
-        windows = self.saved.maintained(window, time.time())
-        await self._save(LogEntry(maintenance=windows))
-        log.info("%s", *render.window(windows[-1]))
+        """Declare one, or end that with its id."""
+        async with self._maintaining:
+            windows = self.saved.maintained(window, time.time())
+            await self._save(LogEntry(maintenance=windows))
+        log.info("on the order of %s, %s", window.by, *render.window(windows[-1]))
         return windows[-1].shown
 
     async def history(self, since: float) -> list[Event]:
@@ -243,14 +244,6 @@ def mount_events(server: Server, view: View, writer: Callable[[], EventWriter | 
         async with turn:
             return await ready().history(since)
 
-    async def maintain(window: Window, _: Peer) -> Window:
-        async with turn:
-            try:
-                return await ready().maintain(window)
-            except InputError as error:
-                raise Refused(str(error)) from None
-
-    server.handle(reporting.MAINTAIN, maintain)
     server.handle(calls.REPORT, take)
     server.handle(calls.HISTORY, tell)
     server.handle(calls.OPEN, lambda *_: list(ready().saved.open.values()))

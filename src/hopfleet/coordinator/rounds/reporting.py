@@ -10,7 +10,6 @@ from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.state import LEADER, Seat
 from hopfleet.coordinator.view import View
 from hopfleet.core.events import READING_S, Blindness, Event, Monitoring, Reading
-from hopfleet.core.maintenance import Window
 from hopfleet.events.log import MAX_PAGE, Page, Query
 from hopfleet.net import Method, Refused, Unavailable
 from hopfleet.net.wire import Reply, Request
@@ -20,7 +19,6 @@ RETRY_S = 0.2
 
 
 READ = Method("events.read", Query, Page, max_bytes=MAX_EVENTS_BYTES)
-MAINTAIN = Method("events.maintain", Window, Window, max_bytes=MAX_EVENTS_BYTES)
 MONITORING = Method("events.monitoring", type(None), Monitoring, max_bytes=MAX_EVENTS_BYTES)
 
 

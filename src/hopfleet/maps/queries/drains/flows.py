@@ -7,12 +7,14 @@ import numpy as np
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.arrays import Array, first_rows
+from hopfleet.core.errors import InputError
 from hopfleet.core.maintenance import Place
 from hopfleet.core.probes import MAX_FLOW, Outcome
 from hopfleet.mapfile import index as ix
 from hopfleet.maps.queries.drains.kin import Kin
 from hopfleet.maps.queries.drains.naming import Ends, Names
 from hopfleet.maps.queries.drains.subjects import Part
+from hopfleet.maps.queries.traffic import MAX_DRAINED
 from hopfleet.maps.reader import Map
 
 DRAWS = 200  # replies, for each flow that is wanted
@@ -29,6 +31,8 @@ def places_of(
     map_: Map, routers: Sequence[str], links: Sequence[Ends], with_kin: bool = False
 ) -> tuple[Place, ...]:
     """`with_kin`, a router also has the addresses that only may be its."""
+    if not 0 < len(routers) + len(links) <= MAX_DRAINED:
+        raise InputError(f"name from 1 to {MAX_DRAINED:,} routers and links")
     names = Names(map_, Kin(map_.index, map_.possible_routers) if with_kin else None)
     return tuple(
         Place(*(frozenset(map_.texts(ids)) for ids in part[:2] if ids is not None))
