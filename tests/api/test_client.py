@@ -84,7 +84,7 @@ def test_the_trace_command(url, credentials):
     traced = subprocess.run([*command, "--vantage", "v0"], capture_output=True, text=True)
     assert [" ".join(line.split()) for line in traced.stdout.splitlines()] == [
         "v0 to 2001:db8:1::1",
-        f"1 {ip(1)} 1.5 ms",
+        f"1 {ip(1)} 1.5 ms (mapped 1.1)",
         "2 *",
         "3 2001:db8:1::1 AS64500 9.0 ms reached (port unreachable)",
         f"ending: reached, last hop {ip(1)}",
