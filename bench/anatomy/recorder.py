@@ -62,7 +62,7 @@ STEPS = {
     "Passages._resend_all": "passages",
     "Origin.place": "placing",
 }
-POLLS_FOR_BLOCKS = {"Survey._run_sample", "Survey._serve_absentees"}
+POLLS_FOR_BLOCKS = {"Survey._run_sample", "Survey._close_ends", "Survey._serve_absentees"}
 BIN_S = 10
 
 

@@ -160,7 +160,7 @@ def test_a_witness_that_drops_out_is_replaced_and_no_other_is_owed(monkeypatch):
         return await hear(self, view, *args)
 
     monkeypatch.setattr(Stops, "_hear", first_leaves)
-    count = count_right(Drawing(100).sites("core agg edge", 1, 4))
+    count = count_right(Drawing(100).sites("core agg edge", 1, 4, [Fate.DARK]))
     assert len(heard) == 1 + constants.MOST_OPINIONS
     assert not count.census.appeals.awaited
 

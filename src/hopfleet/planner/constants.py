@@ -27,6 +27,7 @@ START_QUANTILE = 0.95  # of a block's path lengths; probes past the end cost no 
 HOPS_AT_ONCE = 3  # on the way down, where time matters more than probes
 LARGE_BLOCK = 64  # prefixes, enough to hide the waits of some behind others
 FIRST_PREFIXES, BULK_WINDOW = 64, 8_000  # of each block at once, and of the rest in a shard
+FIRST_ASKED = 32  # of a router's prefixes; after so many, a sample shows that it is still there
 LAST_RANK = 1 << 20  # beyond any block's
 WINDOW_GROWTH, WIDEST_WINDOW = 8, 4_000  # prefixes under way: more for each length found, at most
 SHORT_LOOK, LONG_LOOK = 2, probes.LONG_LOOK  # hops past a router: that are asked again, and at all

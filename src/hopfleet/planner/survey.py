@@ -112,7 +112,8 @@ class Survey:
 
     async def run(self) -> None:
         mapper, tasks = self._mapper, self._prober.tasks
-        others = [tasks.spawn(each) for each in (self._run_sample(), self._serve_absentees())]
+        beside = self._run_sample(), self._close_ends(), self._serve_absentees()
+        others = [tasks.spawn(each) for each in beside]
         await self._map_all()
         self._is_mapped = True
         await tasks.gather([mapper.leads.finish(), self._appeal()])
@@ -169,13 +170,26 @@ class Survey:
 
     async def _run_sample(self) -> None:
         """Not long after the census, or its silences would be the last to be asked about again."""
-        while not (
+        while not self._is_late:
+            await self._prober.sleep(constants.REPRICE_S)
+        await self._sample.run()
+
+    async def _close_ends(self) -> None:
+        """The later the last look at an end, the longer the outages that it outlasts."""
+        due = 0.0
+        while not self._is_mapped:
+            if self._prober.now >= due and self._is_late:
+                self.census.closing.begin(READ_S)
+                due = self._prober.now + READ_S
+            await self._prober.sleep(constants.REPRICE_S)
+
+    @property
+    def _is_late(self) -> bool:
+        return (
             self._is_mapped
             or self._mapper.progress >= constants.SAMPLE_FROM
             or self.census.ended >= len(self._prefixes) - len(self._given)
-        ):
-            await self._prober.sleep(constants.REPRICE_S)
-        await self._sample.run()
+        )
 
     async def _serve_absentees(self) -> None:
         due = self._prober.now + READ_S

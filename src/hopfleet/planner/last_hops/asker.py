@@ -71,7 +71,8 @@ class Context:
 
     def __post_init__(self) -> None:
         self.bulk = Turnstile(self.prober.tasks, constants.BULK_WINDOW)
-        self.second_looks = Pool(self.random, self.identities)
+        self.second_looks = Pool(self.random, self.identities, constants.FIRST_ASKED)
+        self.second_opinions = Pool(self.random, self.identities, constants.FIRST_PREFIXES)
         self.streams = itertools.count(1)
         self.hearing = Hearing(
             self.prober, self.flows, self.vantages, self.router, self.leading_on, self.reviewed
@@ -79,6 +80,11 @@ class Context:
 
     def router(self, address: Address) -> Address:
         return self.identities.get(address, address)
+
+    def rate(self, router: Address) -> float:
+        """The replies a second that the fleet may take from it."""
+        settings = self.job.settings
+        return self.prober.learned_rate(router) or settings.budget.rate * settings.share
 
     def last_end(self, prefix: int) -> End | None:
         return self.last.end(prefix) if self.last else None

@@ -22,12 +22,13 @@ from hopfleet.planner.last_hops.asker import Context, Unheard
 from hopfleet.planner.last_hops.block_ends import BlockEnds
 from hopfleet.planner.last_hops.cohorts import Cohorts
 from hopfleet.planner.last_hops.descents import Descents
-from hopfleet.planner.last_hops.followers import Followers, Model
+from hopfleet.planner.last_hops.followers import Followers, Model, Rival
 from hopfleet.planner.last_hops.inheritance import Inheritance
 from hopfleet.planner.last_hops.inquiry import Begun, Inquiry, Precedents
 from hopfleet.planner.last_hops.opinions import Opinion
 from hopfleet.planner.last_hops.review import Review
 from hopfleet.planner.last_hops.second_looks import SecondLooks
+from hopfleet.planner.last_hops.second_opinions import SecondOpinions
 from hopfleet.planner.last_hops.stops import Case, Stops
 from hopfleet.planner.last_hops.view import View
 from hopfleet.planner.last_hops.views import Views
@@ -52,6 +53,7 @@ class Block:
         self._descents, self._views = descents, Views(context, prefixes, rank)
         allowance = Allowance(self._prober, len(prefixes))
         self.precedents = Precedents(self._context, self._views)
+        self.second_opinions = SecondOpinions(context, self._views)
         self._saved = BlockEnds(context, on_end)
         self._work = Group(self._prober.tasks)  # all that follows a prefix's first end
         self._second_looks = SecondLooks(context, self._views, self._work, self)
@@ -95,6 +97,7 @@ class Block:
             await self._sweep(self._saved.ends)
             if not tracing.done:
                 await self._stirred
+        self._work.start(cohorts.ask_spared())
         self._on_traced()
 
     def _stir(self) -> None:
@@ -245,6 +248,7 @@ class Block:
             verdict = await (inquiry.canvass() if is_canvass else inquiry.run())
         self._tracing.remove(prefix)
         self._inquiries += 1
+        self.second_opinions.take_verdict(inquiry.opinions, inquiry.verdict)
         if isinstance(verdict, Opinion):
             if further and any(each.end == further for each in inquiry.opinions):
                 self._stops.acquit(verdict.end, further)
@@ -262,11 +266,12 @@ class Block:
         self._count_traced(prefix)
         return inquiry
 
-    def follow(self, prefix: int, model: Model, since: float) -> None:
+    def follow(self, prefix: int, model: Model, since: float, rival: Rival | None) -> None:
         """Give a prefix the end of another, whose probes have drawn the same replies."""
         view, trace, end, _ = model.opinion
         view.learn(trace)
-        self._followers.add(prefix, model, since)
+        self._followers.add(prefix, model, since, rival)
+        self.second_opinions.take_host(prefix, end, trace.gap)
         self._stops.take(prefix, end, trace.gap, is_certain=model.verdict.basis is Basis.QUOTED)
         self._save(view, prefix, model.verdict)
         self._count_traced(prefix)
@@ -289,6 +294,7 @@ class Block:
                 prefix, Verdict(End(Ending.INCONCLUSIVE, None, 0, view.vantage))
             )
         self._context.routed[self._prefixes[0]] = prefix
+        self.second_opinions.take_host(prefix, end, trace.gap)
         self._stops.take(prefix, end, trace.gap, is_certain=opinion.is_certain)
         if trace.turn or trace.is_open():
             self._review.open[prefix] = view, trace

@@ -1,4 +1,4 @@
-"""A last look at each end that rests on a silence, a refusal or a loop, once all is mapped.
+"""A last look at each end that rests on a silence, a refusal or a loop, late in the round.
 
 The second look outlasts a routing outage, but not a restart, and may meet a route that flaps in the
 same phase as the first. Probes past a silent end cost no reply, so nearly each gets one. Refusals
@@ -15,7 +15,7 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.arrays import Array, hashed, last_rows, octets, run_starts, to_numpy
 from hopfleet.core.findings import RECHECK, Ending, Findings, Purpose
 from hopfleet.core.probes import Method, Outcome, Result
-from hopfleet.core.tasks import Turnstile
+from hopfleet.core.tasks import Group, Turnstile
 from hopfleet.evidence import outages
 from hopfleet.evidence.ends import End
 from hopfleet.planner import constants
@@ -40,6 +40,8 @@ class Closing:
         self._kind = np.zeros(count, np.uint64)  # equal for those that end alike
         self._responder = np.zeros(count, np.int32)
         self._window = Turnstile(self._prober.tasks, constants.BULK_WINDOW)
+        self._work = Group(self._prober.tasks)
+        self._lone: list[int] = []  # that have had their looks, and end like few others
         self._wavering: set[Address] = set()  # seen with others, behind per-packet branches
         self._last_hops: set[Address] = set()
         searched = saved.get("searched")
@@ -69,13 +71,29 @@ class Closing:
         ids = self._prober.addresses.ids(coded.dictionary.to_pylist())
         self._responder[prefix] = ids[to_numpy(coded.indices)]
 
+    def begin(self, within_s: float) -> None:
+        """Beside the round's other work, for the ends whose first look is due within that time."""
+        prefixes = np.flatnonzero(self._is_open)
+        if not len(prefixes):
+            return
+        prefixes = prefixes[np.lexsort((self._since[prefixes], self._kind[prefixes]))]
+        starts = run_starts(self._kind[prefixes])
+        ends = np.append(starts[1:], len(prefixes))
+        first_at = outages.closing(self._since[prefixes[ends - 1]]) - (LOOKS - 1) * APART_S
+        is_due = first_at <= self._prober.now + within_s
+        groups = [prefixes[a:b] for a, b in zip(starts[is_due], ends[is_due], strict=True)]
+        self._is_open[prefixes[np.repeat(is_due, ends - starts)]] = False
+        self._lone += [p for it in groups if len(it) <= constants.FEW_PREFIXES for p in it.tolist()]
+        most = min(len(groups), constants.BULK_WINDOW)
+        self._work.start(self._prober.tasks.each(groups, self._close, most))
+
     async def finish(self) -> None:
         """For the ends so far that have not had theirs."""
-        prefixes = np.flatnonzero(self._is_open)
-        self._is_open[prefixes] = False
-        prefixes = prefixes[np.lexsort((self._since[prefixes], self._kind[prefixes]))]
-        groups = np.split(prefixes, run_starts(self._kind[prefixes]))[1:]
-        await self._prober.tasks.each(groups, self._close, min(len(groups), constants.BULK_WINDOW))
+        self.begin(math.inf)
+        lone, self._lone = self._lone, []
+        most = min(len(lone), constants.BULK_WINDOW)
+        await self._prober.tasks.each(lone, self._try_rare_branches, most)
+        await self._work.finish()
 
     async def _close(self, alike: Array) -> None:
         """They come in the order in which they were found."""
@@ -104,8 +122,7 @@ class Closing:
             prober.note("closed", prefix, prober.now)
 
         asks = prober.tasks.each(some.tolist(), ask, math.ceil(len(some) / IN_TURN))
-        lone = alike.tolist() * (len(alike) <= constants.FEW_PREFIXES)
-        await prober.tasks.gather([watch(), asks, *map(self._try_rare_branches, lone)])
+        await prober.tasks.gather([watch(), asks])
         if changes:
             look = partial(self._look, hops=constants.SHORT_LOOK, changes=changes)
             rest = alike[~self._has_changed[alike]].tolist()

@@ -12,15 +12,17 @@ from typing import Protocol
 
 import numpy as np
 
+from hopfleet.core.addresses import Address
 from hopfleet.core.arrays import NONE
 from hopfleet.core.findings import Ending
 from hopfleet.core.tasks import Future, Turnstile
 from hopfleet.planner import constants
 from hopfleet.planner.last_hops.asker import Context
 from hopfleet.planner.last_hops.descents import TICK_S, Descent, Descents, Pace, Sight
-from hopfleet.planner.last_hops.followers import Model
+from hopfleet.planner.last_hops.followers import Model, Rival
 from hopfleet.planner.last_hops.inquiry import Begun, Inquiry, Precedents
 from hopfleet.planner.last_hops.opinions import Opinion
+from hopfleet.planner.last_hops.second_opinions import SecondOpinions
 from hopfleet.planner.last_hops.view import Lengths, View
 from hopfleet.planner.last_hops.views import Views
 
@@ -34,10 +36,11 @@ QUEUED_S = 20.0  # twice what a descent takes; more at once would only queue lon
 
 class Tracer(Protocol):
     precedents: Precedents
+    second_opinions: SecondOpinions
 
     async def trace(self, prefix: int, begun: Sequence[Begun] = ()) -> Inquiry | None: ...
 
-    def follow(self, prefix: int, model: Model, since: float) -> None: ...
+    def follow(self, prefix: int, model: Model, since: float, rival: Rival | None) -> None: ...
 
 
 @dataclass(eq=False, slots=True)
@@ -48,6 +51,8 @@ class _Cohort:
     winner: Model | None = None  # unless a second opinion is wanted
     is_beaten: bool = False  # by another router, so that a second opinion needs its own long look
     lengths: defaultdict[View, Lengths] = field(default_factory=lambda: defaultdict(Lengths))
+    # Of a refusal: the second vantages that have borne it out, and who refused those.
+    rivals: dict[View, Rival] = field(default_factory=dict)
 
 
 class Cohorts:
@@ -66,6 +71,7 @@ class Cohorts:
         self._prefixes = prefixes
         self._first = np.full(len(prefixes), NONE, np.int32)  # the cohort, by the first vantage
         self._times = np.zeros((len(prefixes), 2))  # of each vantage's last probe
+        self._is_spared = np.zeros(len(prefixes), bool)  # its last hop answers no second vantage
         self._cohorts: list[_Cohort] = []
         self._by_sight: dict[Hashable, _Cohort] = {}
         self._known: dict[Hashable, Descent] = {}
@@ -92,6 +98,21 @@ class Cohorts:
         if self._left:
             await self._ended
         self._known.clear()  # they lead back here, and a shard collects no cycles
+
+    async def ask_spared(self) -> None:
+        """Give second opinions after all, where their sample has spoken against a router."""
+
+        def address(row: int) -> Address:
+            return self._cohorts[self._first[row]].models[0].opinion.address
+
+        async def ask(row: int) -> None:
+            begun = self._begun(row, self._cohorts[self._first[row]].models)
+            await self._block.trace(self._prefixes[row], begun)
+
+        spared = np.flatnonzero(self._is_spared).tolist()
+        disputed = await self._block.second_opinions.disputed(set(map(address, spared)))
+        rows = [row for row in spared if address(row) in disputed]
+        await self._tasks.each(rows, ask, min(len(rows), constants.WIDEST_WINDOW))
 
     def _begin(self, row: int) -> None:
         last = self._context.last_end(prefix := self._prefixes[row])
@@ -136,7 +157,12 @@ class Cohorts:
 
     def _take_second(self, descent: Descent, row: int, sight: Sight | None, sent: float) -> None:
         first = self._cohorts[self._first[row]]
-        lengths = first.lengths[descent.view]
+        [model], lengths = first.models, first.lengths[descent.view]
+        if not descent.comes_down and sight and not sight.top:
+            if sight.sender == model.sight.sender:
+                self._is_spared[row] = True
+                return self._end(row, model, 0)
+            return self._ask_second(row, first)
         if sight and sight.top:
             lengths.add(sight.top)
         elif not sight:  # as a rule, routers have answered at its first hop and the next
@@ -174,6 +200,9 @@ class Cohorts:
             is_alike = len({not model.opinion.trace.refusal for model in models}) == 1
             if is_alike and (len(models) > 1 or len(found) == 1):
                 cohort.winner = next((it for it in fit if it.opinion.end == verdict.end), None)
+            if inquiry and first.opinion.trace.refusal:
+                own = self._cohorts[self._first[row]] if len(models) > 1 else cohort
+                self._take_rivals(own, inquiry.opinions[1:])
             for each in waiting:
                 self._join(each, cohort)
         else:
@@ -181,6 +210,14 @@ class Cohorts:
             for each in waiting:
                 self._hand_over(each, self._begun(each, models))
         self._count_end()
+
+    def _take_rivals(self, cohort: _Cohort, others: list[Opinion]) -> None:
+        first, jury = cohort.models[0].opinion, self._block.precedents.jury
+        for other in others:
+            refusal = other.trace.refusal
+            if refusal and refusal.responder and jury.is_usual(first, other):
+                rival = cohort.rivals.setdefault(other.view, Rival(other.view, set()))
+                rival.senders.add(self._prober.addresses.id(refusal.responder))
 
     def _join(self, row: int, cohort: _Cohort) -> None:
         models, winner = cohort.models, cohort.winner
@@ -193,21 +230,25 @@ class Cohorts:
         if winner:
             return self._end(row, winner, models.index(winner))
         self._first[row] = cohort.number
-        self._ask_second(row, cohort)
+        self._ask_second(row, cohort, self._block.second_opinions.spares(model.opinion.address))
 
-    def _ask_second(self, row: int, cohort: _Cohort) -> None:
+    def _ask_second(self, row: int, cohort: _Cohort, is_spared: bool = False) -> None:
         [model], precedents = cohort.models, self._block.precedents
         own, trace, address = model.opinion.view, model.opinion.trace, model.opinion.address
         if not (view := self._views.next([own.vantage], precedents.rivals.get(address))):
             return self._hand_over(row, self._begun(row, [model]))
+        if is_spared and (rival := cohort.rivals.get(view)):
+            self._is_spared[row] = True
+            return self._end(row, model, 0, rival)
         other = precedents.counterparts.get((address, view.vantage))
         guess = (other.last_hop, cohort.lengths[view].longest or other.hop) if other else (None, 0)
-        if (key := (cohort, view, guess)) not in self._known:
+        if (key := (cohort, view, guess, is_spared)) not in self._known:
             hop = min(guess[1] + 1 if other else view.first_hop, constants.LONGEST_PATH)
             likely = [(guess[0] or address, 1.0)] if trace.refusal else None
             descent = Descent(view, "second", self._take_second, {hop: likely}, guess, twin=address)
             descent.wait_s = constants.DISCOVERY_S * trace.is_late()
             descent.look = constants.LONG_LOOK if cohort.is_beaten else 1
+            descent.comes_down = not (is_spared and other) or bool(trace.refusal)
             self._known[key] = descent
         self._descents.start(self._known[key], row, self._prefixes[row])
 
@@ -226,8 +267,8 @@ class Cohorts:
 
         self._tasks.spawn(inquire())
 
-    def _end(self, row: int, model: Model, side: int) -> None:
-        self._block.follow(self._prefixes[row], model, self._times.item(row, side))
+    def _end(self, row: int, model: Model, side: int, rival: Rival | None = None) -> None:
+        self._block.follow(self._prefixes[row], model, self._times.item(row, side), rival)
         self._count_end()
 
     def _count_end(self) -> None:

@@ -2,7 +2,7 @@
 
 from bisect import bisect_left
 from collections.abc import Sequence
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from itertools import count
 from typing import Protocol
 
@@ -20,7 +20,7 @@ from hopfleet.planner.last_hops.opinions import Opinion
 from hopfleet.planner.last_hops.repeat import Repeat
 from hopfleet.planner.last_hops.review import SIFTED_AT_ONCE
 from hopfleet.planner.last_hops.second_looks import SecondLooks
-from hopfleet.planner.last_hops.view import REFUSAL_S
+from hopfleet.planner.last_hops.view import REFUSAL_S, View
 from hopfleet.planner.probing import Footprint
 
 POLL_S = 0.5  # between looks for the ends that are due
@@ -45,6 +45,14 @@ class Model:
         trace = self.opinion.trace.copy(view.asker.new_trace(prefix).flow)
         trace.since = since
         return view, trace
+
+
+@dataclass(eq=False, slots=True)
+class Rival:
+    """A second vantage that takes second looks at refusals, which are then second opinions too."""
+
+    view: View
+    senders: set[int]  # that have refused it where the first vantage's end held
 
 
 class Owner(Protocol):
@@ -74,15 +82,17 @@ class Followers:
         self._since = np.zeros(len(prefixes))
         self._is_long = np.zeros(len(prefixes), bool)  # the second look
         self._models: list[Model] = []
-        self._numbers: dict[Model, int] = {}
+        self._rivals: list[Rival | None] = []  # beside each
+        self._numbers: dict[tuple[Model, Rival | None], int] = {}
         self._is_looking = False
 
-    def add(self, prefix: int, model: Model, since: float) -> None:
+    def add(self, prefix: int, model: Model, since: float, rival: Rival | None) -> None:
         row = bisect_left(self._prefixes, prefix)
-        if model not in self._numbers:
-            self._numbers[model] = len(self._models)
+        if (key := (model, rival)) not in self._numbers:
+            self._numbers[key] = len(self._models)
             self._models.append(model)
-        self._model[row], self._since[row] = self._numbers[model], since
+            self._rivals.append(rival)
+        self._model[row], self._since[row] = self._numbers[key], since
         if model.repeat.since is not None:
             self._state[row] = _YOUNG
             self._note(row, since)
@@ -149,13 +159,15 @@ class Followers:
                     continue
                 key = number, self._second_looks.spares(prefix, model.repeat)
                 if key not in known:
-                    known[key] = self._second_look(model, is_spared=key[1])
+                    known[key] = self._second_look(model, self._rivals[number], is_spared=key[1])
                 self._descents.start(known[key], row, prefix)
             await self._prober.sleep(POLL_S)
         self._is_looking = False
 
-    def _second_look(self, model: Model, *, is_spared: bool) -> Descent:
+    def _second_look(self, model: Model, rival: Rival | None, *, is_spared: bool) -> Descent:
         (view, trace, _, _), (_, hop, responder) = model.opinion, model.repeat.answer
+        if rival:
+            view, hop = rival.view, min(max(hop, rival.view.first_hop), constants.LONGEST_PATH)
         asks: dict[int, Footprint] = {}
         if model.repeat.is_silence:
             model.late_hops = model.late_hops or view.silent_hops(trace)
@@ -170,7 +182,7 @@ class Followers:
     def _take(self, descent: Descent, row: int, sight: Sight | None, sent: float) -> None:
         if self._state[row] != _ASKED:
             return
-        model = self._models[self._model[row]]
+        model, rival = self._models[self._model[row]], self._rivals[self._model[row]]
         own, record, now = model.sight, model.record, self._prober.now
         if not sight:
             holds = False
@@ -179,7 +191,11 @@ class Followers:
             holds = sight[:2] == router and sight.sender in (NONE, own.sender)
         else:
             record.count_refusal(now, was_lost=sight == Sight())
-            holds = sight.sender == own.sender
+            holds = sight.sender in (rival.senders if rival else (own.sender,))
+        if rival and not holds:
+            prefix, late = self._prefixes[row], self._descents.trace()
+            begun = [model.begun(prefix, self._since.item(row))]
+            return self._owner.retrace(prefix, [*begun, (rival.view, late)] if late else begun)
         if not holds:
             return self._release(descent, row, model)
         if model.repeat.is_silence:

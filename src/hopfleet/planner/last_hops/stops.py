@@ -28,6 +28,7 @@ from hopfleet.planner.last_hops.views import Views
 from hopfleet.planner.probing import Flow, Unsent
 
 WITNESSES_AT_ONCE = 16  # at one router; later ones are spared what these have compared
+INSIDE_WITNESSES = 8  # at a router among others that serve targets; a quarter may get past it
 
 
 class _Way(IntEnum):
@@ -69,6 +70,7 @@ class Stops:
         self._case_of: dict[int, Case] = {}
         self._due: dict[Case, None] = {}
         self._served: set[Address] = set()  # that have a target right behind them
+        self._served_networks: set[bytes] = set()
         self._served_routers: set[Address] = set()
         self._required: Counter[Address] = Counter()  # witnesses so far, by router
         self._is_early = True  # a last hop without a target right behind it may still get one
@@ -87,6 +89,7 @@ class Stops:
             self._context.hidden_hosts.setdefault(end.last_hop, {})[prefix] = gap
         if (address := end.last_hop) and is_certain:
             self._served.add(address)
+            self._served_networks.add(address[: constants.NETWORK_BYTES])
             self._served_routers.add(self._context.router(address))
         elif address and len(self._stopped.get(prefix, ())) < constants.STOPS_IN_A_ROW:
             is_named = is_identity(address) and address != self._context.flows.address(prefix)
@@ -224,15 +227,20 @@ class Stops:
 
     def _earn(self, case: Case) -> int:
         """A stop ends every prefix behind it, so the more there are, the more vantages go. One
-        with targets of its own may stop only some, so each of a few prefixes is asked too.
+        with targets of its own may stop only some, so a few prefixes are asked too. Filters lie at
+        the borders of networks, so a router needs fewer if its neighbours serve targets.
 
         What a router needs is required. That each of its addresses gets as much is optional: it
         helps only where they are not one router's after all."""
-        address, least = next(iter(case.ends.values())).last_hop, constants.MOST_OPINIONS
+        address = next(iter(case.ends.values())).last_hop
         assert address
         count, router = len(case.ends), self._context.router(address)
-        if address in self._served:
-            wanted = min(count * self._share, least)
+        is_inside = address[: constants.NETWORK_BYTES] in self._served_networks
+        least = INSIDE_WITNESSES if is_inside else constants.MOST_OPINIONS
+        if address in self._served or (is_inside and router in self._served_routers):
+            wanted = min(count, constants.FEW_PREFIXES)
+        elif is_inside:
+            wanted = max(count, least)
         else:
             wanted = count if self._is_early else max(count * self._share, least)
         if router not in self._served_routers:

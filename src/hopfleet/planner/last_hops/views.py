@@ -65,6 +65,11 @@ class Views:
             hands = min(math.ceil(needed_s / constants.DEALT_S), constants.MOST_OPINIONS)
             self.hands = max(self.hands, hands)
 
+    def coming(self, last_hop: Address) -> float:
+        """About how many more prefixes will end at a router. They are traced in random order."""
+        left = max(len(self._prefixes) - self._count, 0)
+        return self._ends[self._context.router(last_hop)] / max(self._count, 1) * left
+
     def next(self, tried: Sequence[int], wanted: int | None) -> View | None:
         """The best, or the least used where prefixes are dealt and any vantage will do."""
         is_needed = bool(self.stops) and not tried and wanted in self._context.passers
