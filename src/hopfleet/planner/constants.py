@@ -34,6 +34,8 @@ SHORT_LOOK, LONG_LOOK = 2, probes.LONG_LOOK  # hops past a router: that are aske
 RECHECK_GROWTH = 8  # a last hop's addresses are sought again at this many times its prefixes
 FALSE_END_RISK = 1e-4  # a tenth of the share of last hops that may be wrong
 SLIGHT_LOSS = 0.003  # above it, every silent end is asked about once more when its block is quiet
+# Of routers, at most; and the risk that a lost reply hides one prefix's path behind such routers.
+SILENT_SHARE, HIDDEN_RISK = 0.1, 1e-6
 FEW_PREFIXES = 3  # that speak for a block, since any one may be odd
 RARER = 3  # times fewer replies than its hop has put a router on a rare branch
 # Of probes past a router where one flow has paths of several lengths, and where that router itself

@@ -31,13 +31,14 @@ _LASTED, _YOUNG, _ASKED = range(3)
 class Model:
     """A trace that stands for all that have drawn the same replies."""
 
-    __slots__ = "late_hops", "opinion", "record", "repeat", "sight", "verdict"
+    __slots__ = "further_hops", "late_hops", "opinion", "record", "repeat", "sight", "verdict"
 
     def __init__(self, opinion: Opinion, sight: Sight) -> None:
         self.opinion, self.sight, self.record = opinion, sight, opinion.record
         self.verdict = opinion.view.verdict(opinion.trace)
         self.repeat = Repeat.of(opinion.trace, opinion.end)
         self.late_hops: Sequence[int] = ()  # past the end, that each one's second look asks
+        self.further_hops: Sequence[int] = ()  # and that it asks while replies are being lost
 
     def begun(self, prefix: int, since: float) -> Begun:
         """The prefix's own trace."""
@@ -128,8 +129,9 @@ class Followers:
         if not model.opinion.trace.is_open():
             return False
         view, trace = model.begun(prefix, self._since.item(row))
-        hops = view.long_look(trace) if self._is_long[row] else model.late_hops
-        trace.count_silences(hops, outages.due(trace.since) if hops else 0.0)
+        is_long = self._is_long.item(row)
+        hops = model.further_hops if is_long else model.late_hops
+        trace.count_silences(hops, outages.due(trace.since) if hops else 0.0, is_long=is_long)
         if not view.is_in_doubt(trace, widely=True):
             return False
         self.drop(prefix)
@@ -171,8 +173,10 @@ class Followers:
         asks: dict[int, Footprint] = {}
         if model.repeat.is_silence:
             model.late_hops = model.late_hops or view.silent_hops(trace)
-            hops = view.long_look(trace) if view.lacks_long_look(trace) else model.late_hops
-            asks.update(view.footprints_past(trace, hops))
+            further = view.further_look(trace)
+            model.further_hops = model.further_hops or further
+            hops = {*model.late_hops, *(model.further_hops if further else ())}
+            asks.update(view.footprints_past(trace, sorted(hops)))
         if not (is_spared and asks):
             asks[hop] = [(responder, 1.0)]
         wait_s = constants.LATE_REPLY_S if trace.arrival else REFUSAL_S
@@ -200,7 +204,7 @@ class Followers:
             return self._release(descent, row, model)
         if model.repeat.is_silence:
             record.count_retry(now, recovered=False)
-            self._is_long[row] = len(descent.first) >= constants.LONG_LOOK
+            self._is_long[row] = descent.first.keys() >= set(model.further_hops or [NONE])
         self._state[row] = _LASTED
         self._note(row, None)
 

@@ -29,12 +29,17 @@ class RouterRecord:
     lost_refusals: int = 0  # of those, that a probe had found silent
     has_late_look: bool = False  # a long one, an outage after the end that it was for
     quotes: bool = False  # a hop limit of 1 in its Time Exceeded, where some always quote 0
+    meeting: Task[bool] | None = None  # whether it lies on no rare branch of a per-packet balancer
     is_passed: Task[bool] | None = None  # on the way to other blocks
     is_on_every_way: Task[bool] | None = None
 
     @property
     def has_refused(self) -> bool:
         return self.refusals > 0
+
+    @property
+    def is_met_often(self) -> bool:
+        return bool(self.meeting and self.meeting.done and self.meeting.value)
 
     @property
     def losing(self) -> float:

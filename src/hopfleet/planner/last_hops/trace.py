@@ -8,7 +8,7 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.probes import Result
 from hopfleet.evidence import rules, trace
 from hopfleet.evidence.trace import distance
-from hopfleet.planner.constants import DISCOVERY_S, LONG_LOOK, REFILL_S
+from hopfleet.planner.constants import DISCOVERY_S, REFILL_S
 from hopfleet.planner.probing import Flow
 
 
@@ -21,6 +21,7 @@ class Trace(trace.Trace):
         "is_refused_elsewhere",
         "long_looks",
         "looked_past",
+        "recovered",
         "silences",
         "since",
         "sweeps",
@@ -35,6 +36,7 @@ class Trace(trace.Trace):
         self.earlier_flow: int | None = None  # the number of one that is in its loop sooner
         self.awaited = 0  # the hop limit of a probe that drew nothing, not even a late error
         self.silences: dict[int, int] = {}  # of the misses, those that drew nothing at all
+        self.recovered: tuple[int, ...] = ()  # the hops past which only a retry was answered
         self.long_looks = 1  # past the top, once it is finished
         self.looked_past = 0  # a hop, after which a predecessor has taken the long look
         self.twin: Address | None = None  # another vantage's last hop, which may be this one's
@@ -75,11 +77,11 @@ class Trace(trace.Trace):
         other.misses, other.awaited = self.misses.copy(), self.awaited
         return other
 
-    def count_silences(self, hops: Sequence[int], time: float) -> None:
+    def count_silences(self, hops: Sequence[int], time: float, *, is_long: bool) -> None:
         """Of a second look, which a descent has taken."""
         self.misses |= {hop: self.misses.get(hop, 0) + 1 for hop in hops}
         self.asked_at, self.sweeps = time, int(bool(hops))
-        self.long_looks += len(hops) >= LONG_LOOK
+        self.long_looks += is_long
 
     @property
     def unanswered(self) -> int:

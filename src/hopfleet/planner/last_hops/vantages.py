@@ -1,6 +1,7 @@
 """Which vantages can be believed, and when."""
 
 import math
+from collections import Counter
 from collections.abc import Callable, Container, Iterable, Sequence
 from dataclasses import dataclass, field, replace
 from random import Random
@@ -33,6 +34,7 @@ class Vantages:
         self._started = prober.now
         self.bad: set[int] = set()
         self.deaf: set[int] = set()  # to some kind of ending, so that their silences say less
+        self.wavering: Counter[int] = Counter()  # blocks that each has left to a steadier one
         self.on_reply: Callable[[Flow, Result], None] = lambda *_: None
 
     def hearing(self) -> list[int]:
@@ -53,9 +55,12 @@ class Vantages:
         return vantage in self.deaf and bool(self.fit())
 
     def pick(self, other_than: Container[int]) -> int | None:
-        """A live vantage, and a deaf or bad one only if no other is left."""
+        """A live vantage, and a deaf or bad one only if no other is left. The steadiest first."""
         for pool in self.fit(), self.trusted(), self._prober.alive:
             if others := [vantage for vantage in pool if vantage not in other_than]:
+                if self.wavering:
+                    least = min(self.wavering[each] for each in others) + 1
+                    others = [each for each in others if self.wavering[each] <= least]
                 return self._random.choice(others)
         return None
 

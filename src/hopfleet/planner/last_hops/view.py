@@ -49,7 +49,7 @@ class Lengths:
 
 
 class View:
-    def __init__(self, asker: Asker, may_yield: Callable[[], bool]) -> None:
+    def __init__(self, asker: Asker, may_yield: Callable[[int, int], bool]) -> None:
         self.is_shunned, self._may_yield = False, may_yield
         self.asker, self.vantage = asker, asker.vantage
         self.start = 0  # the hop limit of a first probe; 0 until some path's length is known
@@ -287,13 +287,15 @@ class View:
         try:
             if record.is_trusted:
                 return False
-            await self._repeat(trace)
+            was_lost = await self._repeat(trace)
             await self._take_usual(trace)
+            if not self.is_random:  # or one balancer would pass for loss on all of the shard's ways
+                self._context.own_loss.count(1, lost=was_lost)
             # It has run out of tokens, or answered by luck. Lone probes tell which.
             for _ in range(min(trace.misses.get(top, 0), constants.PROBE_TRIES)):
                 if not record.is_patchy:
                     await self.asker.pause()
-                    await self._repeat(trace)
+                    self._context.own_loss.count(1, lost=await self._repeat(trace))
             await self._insist(trace, top, constants.PROBE_TRIES, 1)
             record.is_trusted |= trace.ends_at(top)
             return True
@@ -317,17 +319,16 @@ class View:
         last = self._horizon(trace) if trace.arrival else trace.top + constants.LONG_LOOK
         return range(trace.top + 1, min(last, constants.LONGEST_PATH) + 1)
 
-    async def _repeat(self, trace: Trace) -> None:
-        """Check that the path still is what it was before the silences."""
-        top, address, context = trace.top, trace.routers[trace.top], self._context
+    async def _repeat(self, trace: Trace) -> bool:
+        """Check that the path still is what it was before the silences. Whether it took retries."""
+        top, address = trace.top, trace.routers[trace.top]
         for tries in range(constants.MOST_TRIES):
             await self.asker.ask_of(trace, [(top, [(address, 1.0)])], "repeat")
             if responder := trace.flow.results[top].responder:
-                context.own_loss.count(1, lost=tries > 0)
                 self._record_at_top(trace).is_patchy |= tries > 0
                 self._is_patchy |= tries > 1
                 self._is_fickle |= responder != address
-                return
+                return tries > 0
             await self.asker.pause()
         raise Unheard
 
@@ -357,13 +358,17 @@ class View:
     async def _insist(self, trace: Trace, top: int, least: int, look: int) -> None:
         while trace.ends_at(top) and (hops := self._wanted(trace, least, look)):
             self._is_fickle |= trace.has_two_lengths
-            # A balancer that shows this late lies on few ways, and all ends would be traced again.
-            is_young = self._lengths.counts.total() <= constants.LARGE_BLOCK
-            self.is_shunned = self.is_shunned or (
-                self._is_fickle and is_young and self._may_yield()
-            )
+            if self._is_fickle and not self.is_shunned:
+                self.is_shunned = self._may_yield(self.vantage, self._lengths.counts.total())
             if self.is_shunned:  # it would take dozens of silences to make an end
                 raise Shunned
+            if self.is_random and trace.misses.get(top, 0) >= constants.PROBE_TRIES:
+                record = self._record_at_top(trace)
+                if not record.meeting:
+                    record.meeting = self._prober.tasks.spawn(self._is_met_often(trace))
+                if not record.meeting.done:
+                    await record.meeting
+                    continue
             tries = trace.misses.get(hops[0], 0)
             if tries > 1:
                 await self.asker.pause()
@@ -371,6 +376,19 @@ class View:
             is_random = self._is_fickle or self._is_on_rare_branch(self._record_at_top(trace))
             copies = min(max(tries, 1), constants.MOST_TRIES) if is_random else 1
             await self._ask_past(trace, hops * copies)
+
+    async def _is_met_often(self, trace: Trace) -> bool:
+        """Whether its top router lies on no rare branch, and the trace only had bad luck."""
+        probe, top, met = Trace(trace.flow.again()), trace.top, 0
+        address = trace.routers[top]
+        for _ in range(constants.PROBE_TRIES):
+            asks = [(top, [(address, 1.0)])] * constants.HOST_TRIES
+            with suppress(Unsent, Unheard):
+                answers = await self.asker.ask_of(probe, asks, "repeat")
+                met += sum(each.responder == address for each in answers)
+            if not met:
+                break
+        return constants.RARER * met >= constants.PROBE_TRIES * constants.HOST_TRIES
 
     def _horizon(self, trace: Trace) -> int:
         """The last hop at which a router may be."""
@@ -385,6 +403,7 @@ class View:
     def _is_on_rare_branch(self, record: RouterRecord) -> bool:
         """Or so it may be: a router with a tight limit looks the same."""
         is_suspect = record.is_patchy or (self._is_patchy and record.passes > record.ends)
+        is_suspect &= not record.is_met_often
         return is_suspect and (self._is_patchy or not record.is_strained)
 
     def _wanted(self, trace: Trace, least: int, look: int) -> list[int]:
@@ -397,9 +416,10 @@ class View:
         if trace.arrival and trace.gap > 1 and trace.unanswered >= distance(trace.arrival):
             least = max(least, constants.MOST_TRIES)  # the target's own replies are lost too
         is_rare = self._is_on_rare_branch(record)
-        is_uneven = trace.misses.get(top, 0) >= constants.PROBE_TRIES
+        is_uneven = trace.misses.get(top, 0) >= constants.PROBE_TRIES and not record.is_met_often
         if (is_rare or self.is_random) and is_uneven:
             least = constants.RAREST_BRANCH_TRIES  # few probes meet even this router
+            least += least // 2 * (trace.misses[top] >= constants.MOST_TRIES)  # or hardly any
         if is_rare:
             tries = max(least, record.tries(constants.PATCHY_MISSES))
         else:
@@ -412,7 +432,10 @@ class View:
         if self._is_fickle:  # each probe draws its branch, past a silent router too
             if is_uneven:  # and few take the long one, past however many
                 wanted = dict.fromkeys(range(1, constants.LONG_LOOK + 1), constants.MOST_TRIES)
-            wanted |= dict.fromkeys(range(1, (most if trace.arrival else look) + 1), tries)
+            # That no silent router follows, all of a router's ends show together.
+            each = tries if trace.arrival or is_uneven else max(least, tries / (record.ends + 1))
+            wanted |= dict.fromkeys(range(2, (most if trace.arrival else look) + 1), each)
+            wanted[1] = tries
         for further, _ in record.onward:
             wanted[further] = tries
         return [top + n for n in wanted if n <= most and trace.misses.get(top + n, 0) < wanted[n]]
@@ -441,7 +464,7 @@ class View:
             return True
         # A router that serves no prefix itself may have a successor whose tokens others took.
         may_lead_on = not (record.has_host or record.has_refused)
-        if self.lacks_long_look(trace) or (may_lead_on and self.is_quiet > trace.has_quiet_look):
+        if self.further_look(trace) or (may_lead_on and self.is_quiet > trace.has_quiet_look):
             return True
         return trace.sweeps < self._quiet_sweeps(trace) or bool(self._wanted(trace, 1, 1))
 
@@ -464,13 +487,19 @@ class View:
         # A sweep may find a single token, and the one reply that it buys may be lost.
         return 1 if record.refuses_freely else 2
 
-    def lacks_long_look(self, trace: Trace) -> bool:
-        """One lost reply may have hidden the rest of the path."""
-        loss = min(self._context.loss, 0.5)
+    def further_look(self, trace: Trace) -> list[int]:
+        """Where one lost reply may have hidden the rest of the path, if anywhere. The more silent
+        routers that takes, the fewer looks rule it out."""
+        loss, looks = min(self._context.loss, 0.5), trace.long_looks
         if loss <= constants.SLIGHT_LOSS or trace.top == trace.looked_past:
-            return False
-        is_risky = loss**trace.long_looks > constants.FALSE_END_RISK
-        return is_risky and trace.long_looks <= constants.PROBE_TRIES
+            return []
+        if loss**looks <= constants.FALSE_END_RISK or looks > constants.PROBE_TRIES:
+            return []
+        if trace.arrival:
+            return list(self.long_look(trace))
+        gap = int(math.log(constants.HIDDEN_RISK / loss**looks, constants.SILENT_SHARE))
+        hops = self.long_look(trace)[: gap + 1] if gap >= constants.SHORT_LOOK else ()
+        return sorted({*hops, *self.silent_hops(trace)}) if hops else []
 
     def doubt_ends_at(self, hops: Sequence[int]) -> None:
         """Until a router there has a token again."""
@@ -503,8 +532,9 @@ class View:
             self._loops.forget()
             self.doubt_ends_at(range(trace.turn[0] - 1, trace.turn.stop))
             raise Unheard
-        if self.lacks_long_look(trace) or (is_late and not record.has_late_look):
-            hops = list(self.long_look(trace))
+        is_first_late = is_late and not record.has_late_look
+        if further := list(self.long_look(trace)) if is_first_late else self.further_look(trace):
+            hops = further
             trace.long_looks += 1
             record.has_late_look |= is_late
         elif trace.sweeps > 1 and record.has_refused and not record.passes:
@@ -529,6 +559,7 @@ class View:
     def count_recovery(self, trace: Trace, top: int, record: RouterRecord) -> None:
         """A probe past that hop was answered, where an earlier one was not."""
         record.count_retry(self._prober.now, recovered=True)
+        trace.recovered += (top,)
         self._rested_at[top] = record.rested_at
         self._context.lossy_after.add(trace.routers[top])
 
@@ -612,7 +643,10 @@ class View:
         record.is_trusted |= trace.refusal is not None
         hops = trace.routers | {end.hop: end.last_hop}
         for (hop, near), (far_hop, far) in pairwise(sorted(hops.items())):
-            if far_hop <= end.hop and near != far:
-                record = self.record(trace, near, hop)
-                record.passes += 1
-                record.onward[far_hop - hop, far] += 1
+            if near == end.last_hop and hop < end.hop and trace.names_router(near):
+                # It has answered by a shorter branch, so what came after it lies before it.
+                record.recoveries = max(record.recoveries - trace.recovered.count(hop), 0)
+            elif far_hop <= end.hop and near != far:
+                passed = self.record(trace, near, hop)
+                passed.passes += 1
+                passed.onward[far_hop - hop, far] += 1

@@ -18,13 +18,15 @@ from hopfleet.planner.last_hops.view import View
 from hopfleet.planner.last_hops.way_back import way_to
 from hopfleet.planner.probing import Unsent
 
+YOUNG_SHARE = 0.25  # of a block's ends, which are cheaper to find again than the rest to go on with
+
 
 class Views:
     def __init__(self, context: Context, prefixes: list[int], rank: int) -> None:
         self._context, self._prober, self._vantages = context, context.prober, context.vantages
         self._prefixes, self._rank = prefixes, rank
         self._views: dict[int, View] = {}  # the best first
-        self._has_yielded = False
+        self._yields = constants.OPINIONS if len(prefixes) > constants.LARGE_BLOCK else 1
         self._owners: dict[tuple[int, Address, Address], Task[bool]] = {}
         self.hands = 1  # vantages to which the prefixes are dealt
         self._dealt: Counter[int] = Counter()  # traces, by vantage
@@ -110,20 +112,24 @@ class Views:
 
     def apart(self, vantage: int) -> View:
         """One that the block neither keeps nor gives any prefix."""
-        return self._new_view(vantage, lambda: False)
+        return self._new_view(vantage, lambda *_: False)
 
     def _view_of(self, vantage: int) -> View:
         if vantage not in self._views:
             self._views[vantage] = self._new_view(vantage, self._may_yield)
         return self._views[vantage]
 
-    def _new_view(self, vantage: int, may_yield: Callable[[], bool]) -> View:
+    def _new_view(self, vantage: int, may_yield: Callable[[int, int], bool]) -> View:
         asker = Asker(self._context, vantage, self._prefixes[0], self._rank)
         return View(asker, may_yield)
 
-    def _may_yield(self) -> bool:
-        """Once for each block, since the balancer may lie on every vantage's way."""
-        may, self._has_yielded = not self._has_yielded and len(self._vantages.trusted()) > 1, True
+    def _may_yield(self, vantage: int, ends: int) -> bool:
+        """Of a view that has met a per-packet balancer. Only a few may, since it may lie on every
+        vantage's way. One that shows late lies on few ways, and the ends would be traced again."""
+        is_young = ends <= max(constants.LARGE_BLOCK, YOUNG_SHARE * len(self._prefixes))
+        if may := is_young and self._yields > 0 and len(self._vantages.trusted()) > 1:
+            self._yields -= 1
+            self._vantages.wavering[vantage] += 1
         return may
 
     def vouch(self, view: View) -> None:
@@ -141,7 +147,7 @@ class Views:
 
     async def retry(self, vantage: int) -> None:
         """Give a bad vantage the block's first prefix."""
-        self._has_yielded = True
+        self._yields = 0
         await self.gets_out(self._view_of(vantage), self._prefixes[0])
 
     async def gets_out(self, view: View, prefix: int) -> bool:
