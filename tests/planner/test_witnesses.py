@@ -11,7 +11,6 @@ from hopfleet.core.job import Prefix
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Filter
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
-from hopfleet.planner import constants
 from hopfleet.planner.last_hops.second_looks import SecondLooks
 from hopfleet.planner.last_hops.stops import Stops
 from tests.planner.test_census import count_right, findings
@@ -160,8 +159,8 @@ def test_a_witness_that_drops_out_is_replaced_and_no_other_is_owed(monkeypatch):
         return await hear(self, view, *args)
 
     monkeypatch.setattr(Stops, "_hear", first_leaves)
-    count = count_right(Drawing(100).sites("core agg edge", 1, 4, [Fate.DARK]))
-    assert len(heard) == 1 + constants.MOST_OPINIONS
+    count = count_right(Drawing(100).sites("core agg edge", 1, 4))
+    assert len(heard) == 1 + 2  # one for each dark prefix
     assert not count.census.appeals.awaited
 
 

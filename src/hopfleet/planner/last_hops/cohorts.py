@@ -103,7 +103,7 @@ class Cohorts:
         """Give second opinions after all, where their sample has spoken against a router."""
 
         def address(row: int) -> Address:
-            return self._cohorts[self._first[row]].models[0].opinion.address
+            return self._cohorts[int(self._first[row])].models[0].opinion.address
 
         async def ask(row: int) -> None:
             begun = self._begun(row, self._cohorts[self._first[row]].models)
