@@ -229,6 +229,30 @@ def test_a_tail_has_the_branches_that_its_base_measured_before_the_graft(sketch,
     assert path_of(sketch.build(tmp_path), 0, 1) == "1 2 3|13 4|14 5|15 50|51 7"
 
 
+@pytest.mark.parametrize(
+    ("other_origin", "home", "path"),
+    [(2, "bbbb", "1 2 3|4"), (1, "bbbb", "1 2 3"), (2, "aaaa", "1 2 3")],
+    ids=["in transit", "one origin's router", "numbered like the last hop"],
+)
+def test_a_tail_has_its_bases_branches_up_to_the_last_network(tmp_path, other_origin, home, path):
+    sketch = Sketch(3, asns=[1, 1, other_origin])
+    a, b, end, other_end = (f"2001:db8:{home}::{n}" for n in (10, 11, 12, 13))
+    measure(sketch, 0, [1, 2, 3, a, end], [1, 2, 4, b, end])
+    measure(sketch, 2, [11, 2, 8, "2001:db8:cccc::1"], vantage=1)
+    sketch.link([a, other_end])
+    sketch.onward(1, [2, 3, a, other_end])
+    sketch.add("trees", 1, 0)
+    sketch.add("members", 1, 1)
+    assert path_of(sketch.build(tmp_path), 0, 1).split()[:3] == path.split()
+
+
+def test_a_borrowed_branch_goes_on_by_both_sides_of_its_own_diamond(sketch, tmp_path):
+    one_router(sketch, 50, 52)
+    measure(sketch, 0, [1, 2, 3, 7, 50, 6], [1, 2, 4, 8, 51, 6], [1, 2, 4, 9, 52, 6])
+    infer(sketch, 1, [11, 2, 3, 7, 50, 6])
+    assert path_of(sketch.build(tmp_path), 1, 1) == "11 2 3|4 7|8|9 50|51|52 6"
+
+
 def test_routers_before_the_same_egresses_stay_apart(sketch, tmp_path):
     """An egress is followed by the other end of its link."""
     out = ["2001:db8:bbbb:1::1", "2001:db8:bbbb:2::1"]

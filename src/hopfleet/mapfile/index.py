@@ -475,6 +475,14 @@ class Steps:
 
 
 @dataclass(frozen=True)
+class Outer:
+    """The steps that flows toward a base took before its last network. Its tails take them too."""
+
+    key: Array = field(default_factory=_no_rows)  # tree, node; repeats
+    arc: Array = field(default_factory=_no_rows)
+
+
+@dataclass(frozen=True)
 class Forks:
     """Diamonds: what takes one arc on its way to a node takes the other too."""
 
@@ -658,6 +666,7 @@ class Index:
     steps: Steps = field(default_factory=Steps)
     forks: Forks = field(default_factory=Forks)
     leads: Leads = field(default_factory=Leads)
+    outer: Outer = field(default_factory=Outer)
     exits: Exits = field(default_factory=Exits)
     company: Company = field(default_factory=Company)
     cuts: Cuts = field(default_factory=Cuts)

@@ -12,6 +12,7 @@ from hopfleet.builder.branching.diamonds import Trees, find_diamonds
 from hopfleet.builder.branching.exits import find_exits, find_unused
 from hopfleet.builder.branching.mending import mend
 from hopfleet.builder.branching.merges import find_shortcuts, find_wavering
+from hopfleet.builder.branching.outskirts import find_outer
 from hopfleet.builder.branching.reply_sources import find_reply_sources
 from hopfleet.builder.branching.responders import find_responders
 from hopfleet.builder.branching.scatter import find_scatter
@@ -64,10 +65,12 @@ def with_branches(index: ix.Index, identity: Array, pool: Executor) -> ix.Index:
     steps, flows = find_steps(index, taken, with_twin_ends(index, ends), pool)
     index = turn_off(mend(replace(index, steps=steps), flows))
     company, wavering = pool.submit(find_company, index, taken), pool.submit(find_wavering, index)
-    unused = pool.submit(find_unused, index, taken)
+    unused, outer = pool.submit(find_unused, index, taken), pool.submit(find_outer, index)
     parts = list(pool.map(partial(Trees, index, flows), *tree_ranges(steps.key)))
     forks, leads = find_diamonds(index, parts, pool)
     index = replace(index, forks=forks, leads=leads, exits=find_exits(index, parts, taken, pool))
     index = replace(index, responders=responders.result(), unused=unused.result())
-    index = replace(index, company=company.result(), wavering=wavering.result())
+    index = replace(
+        index, company=company.result(), wavering=wavering.result(), outer=outer.result()
+    )
     return replace(index, scatter=find_scatter(index))

@@ -32,6 +32,7 @@ typedef struct {
     X(arcs, key, 36) X(bundles, key, 32) X(ways_in, key, 32)                                       \
     X(scatter, key, 32) X(scatter, hops, 0) X(scatter, address, 0)                                 \
     X(steps, key, 32) X(steps, arc, 0) X(steps, measured, 0) X(steps, flows, 0)                    \
+    X(outer, key, 32) X(outer, arc, 0)                                                             \
     X(forks, key, 32) X(forks, arc, 0) X(leads, key, 32) X(leads, arc, 0)                          \
     X(exits, key, 32) X(exits, link, 0) X(shortcuts, key, 32) X(shortcuts, between, 0)             \
     X(company, key, 1) X(company, arcs, 0) X(cuts, key, 32) X(unused, key, 32)                     \

@@ -3,8 +3,9 @@
 #include <math.h>
 
 enum { REACH = 6 }; /* nodes ahead that an arc is known to lead to */
-/* In nats. A true branch that is left out costs little, and a false one the whole path. */
-enum { VETO = 2 };
+/* In nats. A true branch that is left out costs little, and a false one the whole path. But few
+   borrowed ones are false, and a search sends only a few flows. */
+enum { VETO = 3 };
 
 /* A *row* is an answering hop of the reference path. A *move* is the key of a node or an arc, and of the
    first row that lies ahead of it. */
@@ -94,6 +95,14 @@ static void add_twins(const Growth *g, Id arc, int row, List *twins) {
             push(twins, KEY(at(&ix->forks_arc, fork), ahead));
 }
 
+static bool are_twins(const Growth *g, Id one, Id other, int row) {
+    List twins = {0};
+    add_twins(g, one, row, &twins);
+    EACH(twin, twins)
+        if (HIGH(twin) == other) return true;
+    return false;
+}
+
 /* Adds the arcs that flows were seen to take from the node before this row. A step that was only
    inferred is no reason to leave a reference path. */
 static void add_measured(Growth *g, Id tree, int row, List *taken) {
@@ -105,6 +114,13 @@ static void add_measured(Growth *g, Id tree, int row, List *taken) {
         if (tree == g->p->tree || g->takes_base || !is_shunned(g->p, arc))
             push(taken, KEY(arc, row));
     }
+}
+
+/* Adds the base's steps from a node before its last network, where all its tails go alike. */
+static void add_outer(const Growth *g, Id node, int row, List *moves) {
+    const Index *ix = g->p->ix;
+    ROWS(step, rows_at(&ix->outer_key, KEY(g->p->base, node)))
+        push(moves, KEY(at(&ix->outer_arc, step), row));
 }
 
 /* Marks the rows whose arc is neither among the steps that were taken nor among their twins. */
@@ -126,7 +142,7 @@ static void refute(Growth *g, List taken) {
 
    Before the graft, the base's ways count. Others part with this tree somewhere, so one arc must
    lead both furthest along the reference path and to more of its nodes, and the base must not take another.
-   Or else the branch is left open. */
+   The sides of a diamond count as one. Or else the branch is left open. */
 static void add_guesses(const Growth *g, Id node, int row, List *guesses) {
     const Index *ix = g->p->ix;
     List leads = {0}, in_base = {0};
@@ -141,7 +157,9 @@ static void add_guesses(const Growth *g, Id node, int row, List *guesses) {
         Id lead = leads.at[n];
         votes++;
         if (n + 1 < leads.count && HIGH(leads.at[n + 1]) == HIGH(lead)) continue;
-        if (votes >= most) best = votes > most && LOW(lead) == furthest ? HIGH(lead) : NONE;
+        bool is_twin = votes == most && best != NONE && are_twins(g, best, HIGH(lead), row);
+        if (votes >= most && !is_twin)
+            best = votes > most && LOW(lead) == furthest ? HIGH(lead) : NONE;
         most = Py_MAX(most, votes);
         votes = 0;
         leads.at[choices++] = HIGH(lead);
@@ -179,6 +197,7 @@ static void follow(Growth *g, List moves) {
         moves.count = 0;
         EACH(move, fresh) {
             Rows steps = rows_at(&ix->steps_key, KEY(g->p->tree, HIGH(move)));
+            add_outer(g, HIGH(move), LOW(move), &moves);
             if (!count_of(steps)) add_guesses(g, HIGH(move), LOW(move), &guesses);
             ROWS(step, steps) {
                 Id arc = at(&ix->steps_arc, step);
@@ -221,6 +240,8 @@ static bool grow(Growth *g, const Cells *reference_path) {
     for (int row = 1; row < g->rows && row <= g->graft; row++)
         add_measured(g, g->p->base, row, &moves);
     refute(g, moves);
+    for (int row = g->graft + 1; row < g->rows; row++)
+        add_outer(g, g->nodes.at[row - 1], row, &moves);
     for (int row = 1; row < g->rows; row++)
         if (!g->is_refuted[row]) add_twins(g, g->arc[row], row, &twins);
     for (;; twins = rejoin(g), moves.count = 0) {
