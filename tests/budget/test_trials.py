@@ -130,6 +130,26 @@ def test_the_guesses_of_many_short_searches_may_all_come_true_at_one_router(chan
     assert (np.searchsorted(slots, slots + 1) - np.arange(600)).max() <= 58
 
 
+@pytest.mark.parametrize(
+    ("hop", "refusals", "rate"), [(None, 0, 20), (5, 0, 60), (12, 0, 200), (5, 2, 20)]
+)
+def test_first_probes_toward_a_prefix_go_faster_once_others_have_expired(hop, refusals, rate):
+    fleet = Fleet().earn_speed()
+    fleet.ask([fleet.request(v, 98, [(ROUTERS[v], 1)]) for v in range(8)], 1)
+    wave = [fleet.request(v, 98, [(ROUTERS[v], 1)]) for v in range(10, 50)]
+    for flow in [each.flow for each in wave]:
+        probe = 0, Method.UDP, flow.target, 0
+        if hop:
+            expiry = Result(*probe, hop, Outcome.TIME_EXCEEDED, ROUTERS[0])
+            fleet.responder_estimate.take_hop(flow, expiry)
+    for _ in range(refusals):
+        refusal = Result(*probe, 20, Outcome.UNREACHABLE, ROUTERS[99], quoted_hop_limit=1)
+        fleet.responder_estimate.take_refusal(flow, refusal)
+    slots = fleet.ask(wave)
+    assert len(slots) == 40 and most_excess(slots, rate) < 5
+    assert slots[-1] - slots[0] < 40 / rate + 0.3
+
+
 def test_repeats_on_one_way_would_fit_a_tight_router_that_a_route_change_takes_them_to():
     fleet, tight = Fleet(), Router("tight", (ROUTERS[-1],), Budget(10, 5))
     fleet.calendar.revise(replace(JOB, inventory=(tight,)))

@@ -165,6 +165,7 @@ class Routers(dict[Address, Interface]):
     def _new_shadow(self, address: Address) -> Interface:
         interface = self._shadows[address] = self._stand_in(address)
         interface.router.is_shadow, interface.router.is_trial = True, address >= FIRST_TRIAL
+        self.set_pace(interface.router, self.usual)
         return interface
 
     def _stand_in(self, name: bytes) -> Interface:
@@ -379,7 +380,8 @@ class Routers(dict[Address, Interface]):
         return lower if lower.slot_s >= configured.slot_s else configured
 
     def set_pace(self, account: Account, full: Pace) -> None:
-        account.slot_s, account.theta = full.slot_s, full.theta
+        account.slot_s = full.slot_s
+        account.theta = 0 if account.is_trial else full.theta  # a trial's parts are no chances
         account.growth = math.expm1(full.theta)
         account.opens_at = self._opened_at + full.slot_s  # an earlier calendar may have taken that
 

@@ -10,6 +10,7 @@ import numpy as np
 
 from hopfleet.budget.pricing.gauges import NEAR_HOPS, Gauges
 from hopfleet.budget.pricing.last_hops import TightLastHops
+from hopfleet.budget.pricing.overshoots import Overshoots
 from hopfleet.budget.pricing.requests import Request, expired_from, named_chance, spender, toward
 from hopfleet.budget.pricing.tight_ways import TightWays
 from hopfleet.core.addresses import Address
@@ -63,6 +64,7 @@ class _Met(msgspec.Struct, gc=False):
 class ResponderEstimate:
     def __init__(self, job: Job, gauges: Gauges, tight: TightLastHops | None = None) -> None:
         self._tight, self._tight_ways = tight, TightWays()
+        self._overshoots = Overshoots(len(job.vantages))
         self.diverted: dict[bytes, float] = {}  # origins, and until when
         self._gauges, self._origins = gauges, job.targets.asn.data
         self._addresses = np.ascontiguousarray(job.targets.address)
@@ -87,6 +89,7 @@ class ResponderEstimate:
     def fade(self) -> None:
         self._asked, self._surprises = set(), ({}, self._surprises[0])
         self._expired = (set(), self._expired[0])
+        self._overshoots.fade()
 
     def recall(self, job: Job, previous: Path | None) -> None:
         if previous and self._tight_ways.routers and len(job.targets):
@@ -188,7 +191,9 @@ class ResponderEstimate:
             precautions += ((trial(way), -1.0),)
             flags |= WARY  # a change of route would take them all to one router
         if not flags & (ALIAS | LIVE | SEEKING) and self._may_overshoot(request, way):
-            precautions += ((trial(flow.target[:8]), -1.0),)
+            is_wary = flow.prefix in self._behind_tight or flow.prefix == NO_PREFIX
+            part = 1.0 if is_wary else self._overshoots.chance(flow.prefix, flow.vantage, hop)
+            precautions += ((trial(flow.target[:8]), -part),)
             flags |= WARY * (flow.prefix in self._behind_tight)
         # A planner asks again where it was surprised, so other probes are no sample of these.
         if stranger := self._stranger(way):
@@ -231,8 +236,6 @@ class ResponderEstimate:
         return stranger is not None and not self._names(request, stranger)
 
     def _may_overshoot(self, request: Request, way: bytes) -> bool:
-        """If a prefix is nearer than its planner thinks, all vantages' probes meet at its last hop,
-        which may refuse them whatever the target did."""
         if way in self._expired[0] or way in self._expired[1]:
             return False
         return not expired_from(request.flow, request.hop_limit)
@@ -306,6 +309,7 @@ class ResponderEstimate:
         return refuser if request.hop_limit >= hops else None
 
     def take_hop(self, flow: Flow, result: Result) -> None:
+        self._overshoots.take_hop(flow.prefix, flow.vantage, result.hop_limit)
         self._expired[0].add(_way(flow, result.hop_limit))
         stop = self._refusals.get(_pair(flow)) if self._refusals else None
         if stop and stop[1] <= OWN_HOPS < result.hop_limit:
@@ -328,6 +332,7 @@ class ResponderEstimate:
     def take_refusal(self, flow: Flow, result: Result) -> None:
         """All probes that get as far will end there, whatever their planner expects beyond."""
         if result.responder and not is_from_host(result) and flow.prefix != NO_PREFIX:
+            self._overshoots.take_refusal(flow.prefix, flow.vantage, distance(result))
             is_forwarded = result.code == ADDRESS_UNREACHABLE  # so not if it expires there
             self._refusals[_pair(flow)] = refusal = (
                 result.responder,
