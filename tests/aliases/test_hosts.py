@@ -5,7 +5,14 @@ from itertools import count, pairwise
 import numpy as np
 import pytest
 
-from hopfleet.aliases.hosts import BUSY_REPLIES, EXPLORED_REPLIES, Hosts, Standing
+from hopfleet.aliases.hosts import (
+    BUSY_REPLIES,
+    EXPLORED_REPLIES,
+    FEW_ADDRESSES,
+    LOOKS_PER_CALL,
+    Hosts,
+    Standing,
+)
 from hopfleet.aliases.identities import Identities
 from hopfleet.budget._calendar import pack_answers
 from hopfleet.core.addresses import parse
@@ -329,3 +336,16 @@ def test_two_halves_with_aliases_of_their_own_share_while_no_step_has_shown():
         sketch.echo(half[0])
         sketch.hear(half[0], vantages=[vantage], replies=EXPLORED_REPLIES)
     assert sketch.share(halves[0][0], halves[1][0])
+
+
+@pytest.mark.parametrize(("others", "is_hosted"), [(0, True), (FEW_ADDRESSES, False)])
+def test_among_many_addresses_equal_echoes_alone_make_a_vicinity_and_no_host(others, is_hosted):
+    sketch, one, other = Sketch(), end("a", 0, 1), end("b", 0, 1)
+    sketch.hear(*(b"\x30" + n.to_bytes(15) for n in range(others)), vantages=[6], replies=1)
+    for vantage, address in enumerate([one, other]):
+        sketch.hear(address, vantages=[vantage])
+        sketch.echo(address)
+    for _ in range(others // LOOKS_PER_CALL):
+        sketch._search.look(1)
+    assert sketch.share(one, other) == is_hosted
+    assert sketch.located[one].vicinity == sketch.located[other].vicinity

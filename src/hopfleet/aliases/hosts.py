@@ -35,6 +35,9 @@ LINKED_REPLIES, EXPLORED_REPLIES = 30, 300
 BUSY_REPLIES = 1_000  # from which on a wrong host costs the round much time
 
 SURE_VANTAGES = 3  # fewer agree by chance, so they count only between neighbours or in one block
+# Among more, over one in a hundred has Echoes like a stranger's, and such hosts chain the families
+# of distant networks together. A place with nothing else in common is then left to its vicinity.
+FEW_ADDRESSES = 4_000
 MOST_UPLINKS = 3  # of a last hop, counting a loop's way back
 SHARED_STEPS, COMPARED_STEPS = 2, 32
 
@@ -271,8 +274,9 @@ class Hosts:
             if not beside.isdisjoint(self._columns_of(other)):
                 continue
             agreed, common = positions.compare(position, self._columns_of(other))
+            is_telling = not position.is_echoed or len(self._addresses) < FEW_ADDRESSES
             if 2 * agreed >= common and (
-                agreed >= self._sure
+                (agreed >= self._sure and (is_telling or other in self._tight))
                 or not beside.isdisjoint(self._steps.beside(self._columns_of(other)))
                 or identities.are_close(identity, other)
             ):
