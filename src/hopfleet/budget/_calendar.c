@@ -317,8 +317,10 @@ static void settle(Scheduler *sched, Client *client, const Answer *answer, const
         int is_afar = claim && answer->delay_s && claim->hop_limit > OWN_HOPS;
         Interface *inlet = is_afar ? inlet_of(sched, claim) : NULL;
         if (inlet) inlet->replies++, log_reply(sched, inlet, claim, answer);
-        if (claim) count_at_hop(sched, claim->hop_limit, claim, router);
-        if (claim) count_at_hop(sched, ANY_HOP, claim, router && router->is_adrift ? router : NULL);
+        if (claim && pays_at_hop(claim)) {
+            count_at_hop(sched, claim->hop_limit, claim, router);
+            count_at_hop(sched, ANY_HOP, claim, router && router->is_adrift ? router : NULL);
+        }
         if (claim && interface && interface->router->is_shadow)
             keep(&client->silent, MOST_SILENT, claim);
         else

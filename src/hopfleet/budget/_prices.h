@@ -89,6 +89,11 @@ static double slots_at_hop(const Scheduler *sched, const ResponderEstimate *o, c
            sched->scouting * o->doubt / (tried * tried * tried);
 }
 
+/* Alias probes have a gate of their own, and their Echoes are what frees routers from these. */
+static int pays_at_hop(const Claim *claim) {
+    return claim->responder_estimate.joined && ~claim->flags & (ALIAS | ECHO);
+}
+
 static Interface *inlet_of(const Scheduler *sched, const Claim *claim) {
     int is_known = claim->vantage < PyList_GET_SIZE(sched->inlets);
     return is_known ? (Interface *)PyList_GET_ITEM(sched->inlets, claim->vantage) : NULL;
@@ -144,7 +149,7 @@ static int price(Scheduler *sched, const Claim *claim, double now, Entries *entr
     if (inlet && inlet->router->limited) add_shared(entries, (PyObject *)inlet->router, 1, 2);
     if (claim->flags & DIVERTED && now < claim->order + DIVERTED_S)
         add_shared(entries, sched->detour, 1, 2);
-    if (o->joined) {
+    if (pays_at_hop(claim)) {
         add_shared(entries, (PyObject *)any_hop, adrift, 2);
         Account *hop = (Account *)PyList_GET_ITEM(sched->hops, claim->hop_limit);
         entry_of(entries, hop)->chance = slots_at_hop(sched, o, hop, unplaced, unproven);

@@ -13,9 +13,9 @@ from hopfleet.budget.pricing.misses import Misses
 from hopfleet.budget.pricing.requests import Request, is_late_refusal, spender
 from hopfleet.budget.pricing.responder_estimate import SURE, ResponderEstimate
 from hopfleet.budget.pricing.shadows import Shadows
-from hopfleet.core.addresses import Address
+from hopfleet.core.addresses import BLOCK_BYTES, Address
 from hopfleet.core.bookings import ALIAS, COPY, LATE_S, NO_CLAIM, shadow
-from hopfleet.core.probes import ADDRESS_UNREACHABLE, Outcome, Result
+from hopfleet.core.probes import ADDRESS_UNREACHABLE, Method, Outcome, Result
 from hopfleet.planner.probing import Flow
 
 LONGEST_S = 15.0  # that a silence waits for its flow to show the router before it
@@ -175,7 +175,11 @@ class Witness:
         if is_new:
             self._discovery.take_silence(request)
             responder_estimate.take_passage(request, is_answered=False)
-        if is_new and not self._shadows.is_spent(request, *(last or ())[:1], origin):
+        if flow.method is Method.TOO_BIG:  # an error draws none
+            self._tell(request, None, False)
+        elif request.flags & ALIAS:  # a firewall would guard a whole network
+            self._tell(request, shadow(flow.target[:BLOCK_BYTES], 0), False)
+        elif is_new and not self._shadows.is_spent(request, *(last or ())[:1], origin):
             self._tell(request, None, False)
         elif last:
             self._tell(request, shadow(*last), False)
@@ -202,4 +206,4 @@ class Witness:
 
 
 def _may_show_router(request: Request) -> bool:
-    return not (request.flags & ALIAS or any(chance >= SURE for _, chance in request.footprint))
+    return not any(chance >= SURE for _, chance in request.footprint)
