@@ -48,7 +48,7 @@ from hopfleet.api.watchdog import watched
 from hopfleet.core.errors import OUT_OF_TIME, HopfleetError, InputError
 from hopfleet.core.events import Event
 from hopfleet.core.maintenance import Window
-from hopfleet.core.orders import Obeyed
+from hopfleet.core.orders import Obeyed, Preview
 from hopfleet.core.staging import new_directory
 from hopfleet.core.status import FleetStatus
 from hopfleet.events.log import Page, Query
@@ -66,7 +66,9 @@ Pairs: TypeAlias = Iterable[tuple[str, str]]
 
 _CHUNK_BYTES = 1 << 20
 _IN_PATHS = "/%:@!$&'()*+,;="  # RFC 3986, besides what is never quoted
-_STUDY = re.compile(r"/drain|[?&]exact=1")  # a question that goes through all paths
+_STUDY = re.compile(
+    r"/drain|/vantages|/preview|[?&]exact=1"
+)  # a question that goes through all paths
 _EVENTS_TIMEOUT_S = 20.0  # so that a frozen replica does not hold back the news for long
 _TRACES, _CHECK, _MAINTENANCE = "/v1/traces", "/v1/drain/check", "/v1/maintenance"
 _TRY_LATER = 408, 429  # from a proxy
@@ -119,6 +121,10 @@ class Client:
     def command(self, action: str, source: str | None = None) -> Obeyed:
         """As `hopfleet round`, with a token that may operate. It is never sent twice."""
         return self._order(Obeyed, "/v1/commands", {"action": action, "source": source})
+
+    def preview_reload(self, source: str | None = None) -> Preview:
+        """What a reload would change, with a token that may operate."""
+        return self._call(Preview, "/v1/commands/preview", {"action": "reload", "source": source})
 
     def _order(self, kind: type[T], route: str, body: object) -> T:
         self.status()  # which puts a replica that works first
@@ -268,6 +274,9 @@ class Client:
         self, limit: int = 100, offset: int = 0, match: str = "", version: Version = None
     ) -> answers.Loads:
         return self._list(answers.Loads, version, "/loads", limit, offset, match=match)
+
+    def vantages(self, version: Version = None) -> answers.VantageWorths:
+        return self._ask(answers.VantageWorths, version, "/vantages")
 
     def unseen(self, version: Version = None) -> list[answers.UnseenRouter]:
         return self._ask(list[answers.UnseenRouter], version, "/unseen")

@@ -212,6 +212,15 @@ def test_the_page_shows_loss_names_and_maintenance_as_text(url, fleet, page):
     expect(page.locator("#monitoring")).to_contain_text("maintenance of <u>b until")
 
 
+def test_a_phone_has_the_search_first_and_whole_labels_on_the_timeline(url, page):
+    page.set_viewport_size({"width": 360, "height": 640})
+    page.goto(url)
+    expect(page.locator("#timeline .subject")).to_contain_text(f"{ip(2)} → {ip(7)}")
+    expect(page.locator("#path-form button")).to_be_in_viewport()
+    too_wide = "all => all.filter(e => e.scrollWidth > e.clientWidth + 1).map(e => e.outerHTML)"
+    assert page.locator("html, #top section, .subject").evaluate_all(too_wide) == []
+
+
 def test_only_an_operator_declares_maintenance(url, fleet, credentials):
     fleet.maintain = AsyncMock(side_effect=lambda window: window)
     operator = Client(url, token=fleet.grant("ops", "operate"))

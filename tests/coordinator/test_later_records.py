@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from hopfleet.coordinator.rounds.recovery import squared
 from hopfleet.coordinator.state import State
+from hopfleet.core.job import Schedule
 from tests.coordinator.test_recovery import CONFIG, manifest, probing, rounds
 from tests.support.simulated_loop import simulate
 
@@ -26,4 +27,4 @@ def test_the_backups_unfinished_round_begins_again_without_a_schedule(cluster, r
 
     state = simulate(scenario())
     assert state.next_round == record.latest_round + 1
-    assert (state.next_start(every_s=0) is not None) == (backup == "running")
+    assert (state.next_start(Schedule(0, 2)) is not None) == (backup == "running")

@@ -16,7 +16,7 @@ from hopfleet.coordinator.rounds.status import round_status
 from hopfleet.coordinator.state import STATE_KEY, Phase, Round, State, Tally, read_state
 from hopfleet.coordinator.tallies import Tallies
 from hopfleet.coordinator.view import View
-from hopfleet.core.job import Budget, Settings
+from hopfleet.core.job import Budget, Schedule, Settings
 from hopfleet.core.reports import RouterLoad, ShardStatus
 from hopfleet.core.status import FleetStatus
 from hopfleet.net import Unavailable
@@ -38,7 +38,7 @@ def shard(progress, *hottest, number=0, probes=500):
 
 def status_from(shards, now, state=PROBING, tallies=None):
     (tallies := tallies or Tallies()).note(state.round.number, shards)
-    return round_status(tallies.entered(state), shards, tallies, now, every_s=300)
+    return round_status(tallies.entered(state), shards, tallies, now, Schedule(300, 2))
 
 
 def test_a_state_from_an_earlier_era_is_not_believed():
@@ -100,8 +100,8 @@ def test_counters_are_those_recorded_so_that_no_restart_lowers_them():
         msgspec.structs.replace(shard(0.3), probes=900, counters={"late": 5}),
     )
     tallies.note(3, [further])
-    before = round_status(recorded, [further], tallies, 1100.0, every_s=300)
-    restarted = round_status(recorded, [], Tallies(), 1101.0, every_s=300)
+    before = round_status(recorded, [further], tallies, 1100.0, Schedule(300, 2))
+    restarted = round_status(recorded, [], Tallies(), 1101.0, Schedule(300, 2))
     for status in before, restarted:
         assert (status.probes, status.counters) == (500, {"late": 1})
 
@@ -128,7 +128,7 @@ def test_so_is_one_shard_that_stands_still_among_others(monkeypatch):
 
 
 def test_a_start_in_the_future_does_not_hold_up_the_schedule():
-    assert PROBING.as_of(100.0).next_start(30) == 130
+    assert PROBING.as_of(100.0).next_start(Schedule(30, 2)) == 130
     assert PROBING.as_of(999.0) == PROBING.as_of(5000.0) == PROBING
 
 
@@ -187,3 +187,11 @@ def test_a_view_that_has_gone_stale_does_not_end_a_round_or_its_leader(tmp_path)
         return await View(config, "a").all_done()
 
     assert asyncio.run(is_done()) is False
+
+
+@pytest.mark.parametrize(("started", "due"), [(0, 0.5), (0.5, 6.5), (6.4, 6.5), (20, 24.5)])
+def test_rounds_can_be_pinned_to_hours_of_the_day(started, due):
+    midnight = 20_000 * 86400
+    assert (
+        Schedule(6 * 3600, 2, at="06:30").after(midnight + 3600 * started) == midnight + 3600 * due
+    )

@@ -50,8 +50,21 @@ def test_an_operators_day(site):
     reasons = pq.read_table(site.directory / "map" / "destinations.parquet")["reason"]
     assert "cancelled" in reasons.to_pylist()
 
+    assert fleet.round("reload", "--dry-run") == "A reload would change nothing.\n"
     fleet.configure()
-    fleet.round("reload")
+    config = site.directory / "fleet.toml"
+    config.write_text(config.read_text().replace("hours = 0", 'hours = 2400\nat = "6:30"'))
+    (site.directory / "blocklist.txt").write_text("2001:db8:ffff::/48")
+    assert fleet.round("reload", "--dry-run").splitlines()[1:] == [
+        "blocklist: 1 added; 1 in place of 0",
+        "  + 2001:db8:ffff::/48",
+        "at: None to 6:30",
+        "every_hours: 0.0 to 2400.0",
+        "rate: 5.0 to 100.0",
+        "This will raise the default budget to rate 100, burst 10.",
+    ]
+    assert "Reloaded" in fleet.round("reload")
+    assert fleet.until(lambda status: status.next_round).next_round % 86400 == 6.5 * 3600
     assert json.loads(fleet.round("start", "--dry-run", "--json"))["hottest"]
     target = addresses.text(site.network.target(0))
     assert fleet.client.trace("v002", target).hops

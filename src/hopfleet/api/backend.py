@@ -12,7 +12,7 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.errors import InputError
 from hopfleet.core.events import Monitoring
 from hopfleet.core.maintenance import Window
-from hopfleet.core.orders import Obeyed, Order
+from hopfleet.core.orders import Obeyed, Order, Preview
 from hopfleet.core.probes import Repeat, Result
 from hopfleet.core.status import FleetStatus
 from hopfleet.events.log import EventLog, Page, Query
@@ -51,6 +51,9 @@ class Backend(Protocol):
 
     async def command(self, order: Order) -> Obeyed: ...
 
+    async def preview(self, order: Order) -> Preview:
+        """Of a reload."""
+
     async def access(self) -> list[Entry]:
         """As a majority of the replicas has it now."""
 
@@ -65,6 +68,9 @@ class Backend(Protocol):
 
 class _NoFleet:
     async def command(self, order: Order) -> Obeyed:
+        raise InputError("this is a saved map, with no fleet")
+
+    async def preview(self, order: Order) -> Preview:
         raise InputError("this is a saved map, with no fleet")
 
     async def maintain(self, window: Window) -> Window:

@@ -20,7 +20,7 @@ from hopfleet.api.calls import CALLER, COMMANDS, Call, Routes
 from hopfleet.api.library import LOOKUP_TIMEOUT_S
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Router, Vantage
-from hopfleet.core.orders import Command, Obeyed, Order
+from hopfleet.core.orders import Command, Obeyed, Order, Preview
 from hopfleet.core.status import FleetStatus
 from hopfleet.events.touching import with_events
 from hopfleet.inputs import parse_pairs
@@ -40,6 +40,7 @@ from hopfleet.maps.answers import (
     Traffic,
     Unfinished,
     UnseenRouter,
+    VantageWorths,
     Watched,
 )
 from hopfleet.maps.changes.history import path_history
@@ -53,6 +54,7 @@ from hopfleet.maps.queries.ases import autonomous_system
 from hopfleet.maps.queries.bulk import json_lines, path_table
 from hopfleet.maps.queries.listing import matching_names, matching_prefixes
 from hopfleet.maps.queries.overview import overview
+from hopfleet.maps.queries.vantages import vantages
 from hopfleet.maps.reader import Map
 
 MAX_DOWNLOAD_S = 3600.0  # or a stalled reader would keep its map from being pruned for good
@@ -336,6 +338,12 @@ async def loads(call: Call, match: Match = "", limit: Limit = 100, offset: Offse
     return await call.ask(router_loads, limit, offset, match)
 
 
+@route(f"{_MAP}/vantages", timeout_s=STUDY_TIMEOUT_S)
+async def vantage_worths(call: Call) -> VantageWorths:
+    """For each vantage, the links that lie on its paths alone."""
+    return await call.study(vantages)
+
+
 @route(f"{_MAP}/unseen")
 async def unseen(call: Call) -> list[UnseenRouter]:
     """The inventory's routers that never answered."""
@@ -370,6 +378,14 @@ async def command(call: Call, body: answers.CommandRequest) -> Obeyed:
     return await call.backend.command(
         Order(Command(body.action), call.request[CALLER], body.source)
     )
+
+
+@route(f"{COMMANDS}/preview", method="POST", timeout_s=STUDY_TIMEOUT_S)
+async def preview(call: Call, body: answers.CommandRequest) -> Preview:
+    """What a reload would change."""
+    if body.action != "reload":
+        raise InputError("only a reload has a preview")
+    return await call.backend.preview(Order(Command.RELOAD, call.request[CALLER], body.source))
 
 
 @route(HEALTH, media=["text/plain"])

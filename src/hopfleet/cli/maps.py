@@ -387,6 +387,16 @@ def loads(
 
 @app.command()
 @with_source
+def vantages(source: Source, as_json: AsJson = False) -> None:
+    """Rank the vantages by the links that lie on their paths alone."""
+    from hopfleet.maps import render
+    from hopfleet.maps.queries.vantages import vantages
+
+    show([source.ask(vantages)], as_json, render.vantages)
+
+
+@app.command()
+@with_source
 def unseen(source: Source, as_json: AsJson = False) -> None:
     """List the inventory's routers that no probe met."""
     from hopfleet.maps import render

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated, Literal
 import typer
 
 from hopfleet.cli.options import AsJson, ConfigFile, Coordinators, Credentials, SavedStateDir, show
-from hopfleet.cli.sources import Apis, Source, find_fleet
+from hopfleet.cli.sources import Apis, Source, find_client, find_fleet
 from hopfleet.core.errors import InputError
 from hopfleet.core.orders import Command, Order
 
@@ -92,7 +92,8 @@ def round_(
         bool, typer.Option("--wait", help="Return once the round's map is published.")
     ] = False,
     dry_run: Annotated[
-        bool, typer.Option("--dry-run", help="With start: only estimate, from the last map.")
+        bool,
+        typer.Option("--dry-run", help="Only estimate a round, or show what a reload changes."),
     ] = False,
     replica: Annotated[
         str | None,
@@ -114,10 +115,19 @@ def round_(
     from hopfleet.coordinator.rounds import render
     from hopfleet.fleet.one_round import has_made
 
-    if dry_run and action != "start":
-        raise InputError("--dry-run goes with `round start`")
+    if dry_run and action not in ("start", "reload"):
+        raise InputError("--dry-run goes with `round start` and `round reload`")
     if replica and action != "reload":
         raise InputError("--from goes with `round reload`")
+    if dry_run and action == "reload":
+        if api:
+            preview = find_client(config, state, api, credentials).preview_reload(replica)
+        else:
+            order = Order(Command.RELOAD, whoami(), replica)
+            preview = find_operator(config, state, coordinator, credentials).ask(
+                calls.PREVIEW, order
+            )
+        return show([preview], as_json, render.preview)
     if api and (dry_run or wait):
         raise InputError("--dry-run and --wait need an operator's credentials, and not --api")
     if api:

@@ -23,12 +23,13 @@ from hopfleet.core.bookings import TRACE_TIMEOUT_S
 from hopfleet.core.errors import OUT_OF_TIME, HopfleetError, InputError
 from hopfleet.core.events import Monitoring
 from hopfleet.core.maintenance import Window
-from hopfleet.core.orders import Obeyed, Order
+from hopfleet.core.orders import Obeyed, Order, Preview
 from hopfleet.core.probes import Repeat, Result
 from hopfleet.core.status import FleetStatus
 from hopfleet.events.log import Page, Query
 from hopfleet.mapfile.manifest import Manifest
-from hopfleet.net import Refused, RpcError, Unavailable
+from hopfleet.net import Method, Refused, RpcError, Unavailable
+from hopfleet.net.wire import Request
 
 START_S = 15.0
 RETRY_S = 0.05
@@ -71,9 +72,15 @@ class FleetBackend:
 
     async def command(self, order: Order) -> Obeyed:
         """It is given once: only the search for the leader is repeated."""
+        return await self._tell_leader(calls.COMMAND, order)
+
+    async def preview(self, order: Order) -> Preview:
+        return await self._tell_leader(calls.PREVIEW, order)
+
+    async def _tell_leader(self, method: Method[Request, T], request: Request) -> T:
         leader = await _patiently(self._leader)
         try:
-            return await leader.call(calls.COMMAND, order, ANSWER_TIMEOUT_S)
+            return await leader.call(method, request, ANSWER_TIMEOUT_S)
         except Refused as error:
             raise InputError(str(error)) from None
 
@@ -93,11 +100,7 @@ class FleetBackend:
         return await reporting.ask_leader(self._view, reporting.READ, query)
 
     async def maintain(self, window: Window) -> Window:
-        leader = await _patiently(self._leader)
-        try:
-            return await leader.call(calls.MAINTAIN, window, ANSWER_TIMEOUT_S)
-        except Refused as error:
-            raise InputError(str(error)) from None
+        return await self._tell_leader(calls.MAINTAIN, window)
 
     async def monitoring(self) -> Monitoring | None:
         with suppress(RpcError, TimeoutError):

@@ -17,7 +17,7 @@ from hopfleet.core.events import Blindness, Event, Reading
 from hopfleet.core.history import Memory
 from hopfleet.core.job import Copy
 from hopfleet.core.maintenance import Window
-from hopfleet.core.orders import Command, Obeyed, Order
+from hopfleet.core.orders import Command, Obeyed, Order, Preview
 from hopfleet.core.probes import Repeat, Result
 from hopfleet.core.reports import RouterLoad, ShardStatus
 from hopfleet.core.status import FleetStatus, Forecast
@@ -146,6 +146,7 @@ CONFIRM = Method("replica.confirm", Order, Obeyed, callers=_STAFF)  # a reload t
 MAINTAIN = Method("replica.maintain", Window, Window, callers=_STAFF)
 FLEET_STATUS = Method("replica.status", type(None), FleetStatus, callers=_STAFF)
 FORECAST = Method("replica.forecast", type(None), Forecast, callers=_STAFF)
+PREVIEW = Method("replica.preview", Order, Preview, callers=_STAFF)  # of a reload
 IDENTITIES = Method(
     "replica.identities", type(None), list[RouterLoad], callers=_STAFF, max_bytes=MAX_LISTING_BYTES
 )
@@ -173,7 +174,17 @@ BRIEF = Method("worker.brief", Briefing, WorkerReport)
 OFFER = Method("worker.offer", Offer, type(None))
 
 # All that a replica passes on for an operator, since it does so with its own certificate.
-FOR_OPERATORS = COMMAND, CONFIRM, MAINTAIN, ACCESS, FLEET_STATUS, FORECAST, IDENTITIES, LEADS
+FOR_OPERATORS = (
+    COMMAND,
+    CONFIRM,
+    MAINTAIN,
+    ACCESS,
+    FLEET_STATUS,
+    FORECAST,
+    PREVIEW,
+    IDENTITIES,
+    LEADS,
+)
 
 # Shards and the keeper. The number is the round that the caller means.
 LEAVE = Method("role.leave", int, type(None))

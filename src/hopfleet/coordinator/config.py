@@ -110,6 +110,7 @@ class Config(msgspec.Struct, frozen=True, kw_only=True):
     keep_maps: int
     keep_hops: int | None = None
     every_s: float = 0.0  # between the starts of rounds; 0 for only on request
+    at: str | None = None  # as in `Schedule`
     only_round: int | None = None  # publish this round, and then do nothing more
     stay: bool = False  # but for monitoring, live traces, and rounds on request
     webhook: str | None = None  # the URL to which events are posted
@@ -176,7 +177,7 @@ class Config(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def schedule(self) -> Schedule:
-        return Schedule(self.every_s, self.keep_maps, self.keep_hops)
+        return Schedule(self.every_s, self.keep_maps, self.keep_hops, self.at)
 
     def reread(self) -> "Config":
         return read_config(self.source) if self.source else self
@@ -231,6 +232,7 @@ class _File(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     data: Path
     control: Literal["embedded", "etcd"] = "etcd"
     every_hours: Annotated[float, Meta(ge=0, le=24 * 366)] = 6.0
+    at: Annotated[str, Meta(pattern=r"^([01]?[0-9]|2[0-3]):[0-5][0-9]\Z")] | None = None
     keep_maps: Annotated[int, Meta(ge=2)] = 28
     keep_hops: Annotated[int, Meta(ge=1)] | None = None
     webhook: str | None = None
@@ -253,6 +255,9 @@ def read_config(path: Path) -> Config:
     for field in "name", "address":
         if len({getattr(replica, field) for replica in replicas}) < len(replicas):
             raise InputError(f"{path}: two replicas have the same {field}")
+    every_s = round(file.every_hours * 3600, 3)
+    if file.at and (not every_s or (86400 % every_s and every_s % 86400)):
+        raise InputError(f"{path}: with `at`, `every_hours` must divide a day, or be whole days")
     if file.control == "etcd" and len(replicas) % 2 == 0:
         raise InputError(f"{path}: etcd needs an odd number of replicas")
     return Config(
@@ -264,6 +269,7 @@ def read_config(path: Path) -> Config:
         keep_maps=file.keep_maps,
         keep_hops=file.keep_hops,
         every_s=file.every_hours * 3600,
+        at=file.at,
         webhook=checked_url(file.webhook, f"{path}: `webhook`"),
         source=path,
     )

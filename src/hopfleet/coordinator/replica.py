@@ -49,7 +49,7 @@ from hopfleet.core.directory import Directory
 from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.job import Copy
 from hopfleet.core.maintenance import Window
-from hopfleet.core.orders import Command, Obeyed, Order
+from hopfleet.core.orders import Command, Obeyed, Order, Preview
 from hopfleet.core.release import RELEASE
 from hopfleet.core.status import Forecast
 from hopfleet.net import Peer, Refused, Server, Unavailable
@@ -143,6 +143,7 @@ class _Replica:
         server.handle(calls.FLEET_STATUS, lambda *_: gather_status(view))
         server.handle(calls.IDENTITIES, lambda *_: gather_identities(view))
         server.handle(calls.FORECAST, self._forecast)
+        server.handle(calls.PREVIEW, self._preview)
         server.handle(calls.LEADS, lambda *_: bool(self._leader and self._leader.leads))
         server.handle(calls.COMMAND, lambda command, _: self._command(command))
         server.handle(calls.MAINTAIN, self._maintain)
@@ -301,6 +302,9 @@ class _Replica:
         if not self._view.state.version:
             raise Refused("a dry run needs a map to go by, and there is none yet")
         return await self._aside("dry-run", loading.dry_run, self._view.state)
+
+    async def _preview(self, order: Order, _peer: Peer) -> Preview:
+        return await self._aside("preview", loading.preview, (self._view.state, order.source))
 
     async def _aside(self, name: str, chore: Callable[..., Awaitable[T]], subject: object) -> T:
         """Answer a call from a loader, so that this process stays responsive."""

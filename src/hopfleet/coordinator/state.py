@@ -186,13 +186,13 @@ class State(msgspec.Struct, frozen=True):
         renewed = sum(self.incarnations.get(each) != now for each, now in incarnations.items())
         return 2 * renewed > replicas
 
-    def next_start(self, every_s: float) -> float | None:
+    def next_start(self, schedule: Schedule) -> float | None:
         """A late round defers the next one, and missed rounds are not made up."""
         if self.round and self.round.is_owed:
             return 0.0
-        if not every_s:
+        if not schedule.every_s:
             return None
-        return self.round.started + every_s if self.round else 0.0
+        return schedule.after(self.round.started) if self.round else 0.0
 
     def sealed(self, *, cancelled: bool = False) -> "State":
         assert self.phase is Phase.PROBING

@@ -77,6 +77,14 @@ class Schedule(msgspec.Struct, frozen=True, omit_defaults=True):
     every_s: float  # between the starts of rounds; 0 for only on request
     keep_maps: int
     keep_hops: int | None = None  # how many of those keep their hop results, if not all
+    at: str | None = None  # HH:MM in UTC, from which they count, in place of the last one's start
+
+    def after(self, started: float) -> float:
+        """When the round after one that began then is due."""
+        if self.at is None:
+            return started + self.every_s
+        hours, minutes = map(int, self.at.split(":"))
+        return started + self.every_s - (started - 3600 * hours - 60 * minutes) % self.every_s
 
 
 Value: TypeAlias = str | int | float | bool | None  # a setting, or the digest of a file

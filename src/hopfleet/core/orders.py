@@ -22,6 +22,27 @@ class Order(msgspec.Struct, frozen=True):
     source: str | None = None  # the replica whose files a reload must take as they are
 
 
+class Difference(msgspec.Struct):
+    """Between the rows of one input, as it is in force and as its file has it."""
+
+    part: str
+    before: int
+    after: int
+    added: int
+    removed: int
+    changed: int
+    examples: list[str]  # each after +, - or ~
+
+
+class Preview(msgspec.Struct):
+    """What a reload would do."""
+
+    source: str | None  # the replica whose files it would read, if any were edited
+    inputs: list[Difference] = []
+    settings: list[str] = []
+    notes: tuple[str, ...] = ()  # as in `Obeyed`
+
+
 class Obeyed(msgspec.Struct):
     round: int  # the latest
     source: str | None = None  # the replica whose files a reload has read, if any were edited

@@ -303,6 +303,22 @@ class UnseenRouter(msgspec.Struct):
     addresses: list[str]
 
 
+class VantageWorth(msgspec.Struct):
+    name: str
+    links: int  # on its paths
+    only: int  # of those, on no other vantage's
+    examples: list[Link]
+    label: str | None = None
+    missing: str | None = None  # why the map lacks some of its paths
+
+
+class VantageWorths(msgspec.Struct):
+    links: int  # on any of the paths that were looked at
+    vantages: list[VantageWorth]  # those with most of their own first
+    map: int = 0
+    partial: bool = False
+
+
 class WatchedPath(msgspec.Struct):
     vantage: str
     prefix: str

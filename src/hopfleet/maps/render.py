@@ -246,6 +246,16 @@ def autonomous_system(answer: answers.AutonomousSystem) -> Iterator[str]:
     yield source(answer.map, answer.partial)
 
 
+def vantages(answer: answers.VantageWorths) -> Iterator[str]:
+    def row(it: answers.VantageWorth) -> Sequence[object]:
+        example = "".join(" ".join(map(str, _link_row(each)[:2])) for each in it.examples[:1])
+        return noted(it.name, it.label, it.missing), f"{it.only:,}", f"{it.links:,}", example
+
+    yield from table([("vantage", "only its", "links", "such as"), *map(row, answer.vantages)])
+    yield f"of {counted(answer.links, 'link')} on all paths"
+    yield source(answer.map, answer.partial)
+
+
 def neighbourhood(answer: answers.Neighbourhood) -> Iterator[str]:
     yield f"{answer.router}: {counted(answer.replies, 'reply', 'replies')}"
     yield f"last hop of {counted(answer.last_hop_of, 'prefix', 'prefixes')}"

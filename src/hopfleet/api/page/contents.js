@@ -1,10 +1,10 @@
 // What a map holds and what it lacks: targets, watched paths, unseen routers, and its files.
 
 import { about, fold, ROOT } from "./api.js";
-import { html, note } from "./dom.js";
+import { html, note, remark } from "./dom.js";
 import { count, exact, milliseconds, plural } from "./format.js";
 import { among, paged, tabs } from "./lists.js";
-import { interfaceLink, pathLink, routerLink } from "./place.js";
+import { interfaceLink, pathLink, routerLink, vantageLink } from "./place.js";
 import { ENDINGS } from "./words.js";
 
 export function drawContents({ manifest }, [watched, unfinished, unseen]) {
@@ -62,6 +62,7 @@ export function drawContents({ manifest }, [watched, unfinished, unseen]) {
       },
     ]),
     reasons.length > 0 && note(`Unfinished targets: ${reasons.join("; ")}.`),
+    fold("contents.vantages", "Which vantages earn their place?", (signal) => ask("vantages", {}, signal), drawVantages),
     fold("contents.files", "Download this map", (signal) => ask("files", {}, signal), (found) =>
       drawFiles(manifest, found.files),
     ),
@@ -77,6 +78,14 @@ function watchedRow({ vantage, prefix, status, ending, unmeasured, basis, last_h
     last && interfaceLink(last),
     rtt !== null && milliseconds(rtt),
     html("span", { class: `chip ${doubt ? "warn" : "good"}`, title: `basis: ${basis ?? "none"}` }, doubt || "measured"),
+  ];
+}
+
+function drawVantages({ links, vantages }) {
+  const row = ({ name, label, missing, only, links: all }) => [[vantageLink(name), remark(label), remark(missing)], exact(only), exact(all)];
+  return [
+    note(`Of ${plural(links, "link")}, those on one vantage's paths alone would leave the map with it.`),
+    paged("contents.vantages", { headings: ["Vantage", ">only its", ">links"], load: among(vantages, ({ name, label }) => [name, label], row) }),
   ];
 }
 

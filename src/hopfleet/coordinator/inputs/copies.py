@@ -29,7 +29,7 @@ RESTRAINTS = frozenset(
     {"blocklist", "routers", "rate", "burst", "share", "packet_too_big", "monitor"}
 )
 # Newer than some stored inputs, which lack them.
-_NEWER: Parts = {"monitor": False, "keep_hops": None, "own_asn": None}
+_NEWER: Parts = {"monitor": False, "keep_hops": None, "own_asn": None, "at": None}
 
 _TENANCY = "since"  # an empty file in a replica's directory
 

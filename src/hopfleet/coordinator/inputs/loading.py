@@ -23,6 +23,7 @@ from hopfleet.coordinator.config import Config, fitting_shards
 from hopfleet.coordinator.detours import Route
 from hopfleet.coordinator.inputs.copies import Edit, Survey, Unchosen, fingerprint, look
 from hopfleet.coordinator.inputs.forecast import forecast
+from hopfleet.coordinator.inputs.preview import changed_settings, differences
 from hopfleet.coordinator.machines import Machine
 from hopfleet.coordinator.replicas.stored_set import with_newcomers
 from hopfleet.coordinator.shrinkage import losses
@@ -31,6 +32,7 @@ from hopfleet.core.blocklist import Blocklist
 from hopfleet.core.errors import InputError
 from hopfleet.core.history import Kept
 from hopfleet.core.job import Copy, Edition, Job, Schedule, Standing
+from hopfleet.core.orders import Preview
 from hopfleet.core.restraints import lifted
 from hopfleet.core.status import Forecast
 from hopfleet.inputs import RULES
@@ -181,6 +183,16 @@ async def dry_run(config: Config, replica: str, state: State) -> Forecast:
         return forecast(Map(directory), job)
 
 
+async def preview(config: Config, replica: str, asked: tuple[State, str | None]) -> Preview:
+    """Of a reload, perhaps from a named replica."""
+    loader = _Loader(config, replica, asked[0], only_looks=True)
+    if (saved := await loader.saved()) is None:
+        raise InputError("no inputs are in force yet, so a reload would take the files whole")
+    job, source, notes = await loader.wanted(saved, asked=True, source=asked[1])
+    old = await loader.whole(saved) or saved
+    return Preview(source, differences(old, job), sorted(changed_settings(old, job)), notes)
+
+
 async def stage(config: Config, replica: str, round: int, *, has_bad_disk: bool = False) -> str:
     """Put this replica's files where the leader can take them. That alone changes nothing."""
     job = _read_files(config, replica)
@@ -304,7 +316,7 @@ class _Loader:
         if edit is None:
             if asked and not self._only_looks:
                 _check_unedited(survey)
-            if saved and not is_misread and (whole := await self._whole(saved)):
+            if saved and not is_misread and (whole := await self.whole(saved)):
                 job = dataclasses.replace(whole, standing=survey.renewed(None, lifts=False))
                 return Wanted(job, None, _left(survey, job))
             if not survey.current:
@@ -330,9 +342,9 @@ class _Loader:
         if last and last.missing.vantages:  # the record names only a few
             with suppress(NotKept, DecodeError):
                 idle = (await Catalogue(self._store).manifest(last.version)).missing.unheard
-        return losses(await self._whole(saved) or saved, job, idle) if saved else []
+        return losses(await self.whole(saved) or saved, job, idle) if saved else []
 
-    async def _whole(self, saved: Job) -> Job | None:
+    async def whole(self, saved: Job) -> Job | None:
         if not (saved.standing and saved.standing.whole):
             return saved
         with suppress(NotKept):

@@ -322,7 +322,7 @@ class Leader:
             return False
         if self._config.only_round is not None:
             return not state.has_made(self._config.only_round) and not state.failure
-        start = state.next_start(self._schedule.every_s)
+        start = state.next_start(self._schedule)
         return start is not None and time.time() >= start
 
     async def _lack_of_room(self) -> str | None:

@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 from datetime import datetime, timedelta
 
+from hopfleet.core.orders import Preview
 from hopfleet.core.reports import RouterLoad
 from hopfleet.core.status import FleetStatus, Forecast, ReplicaStatus, RoundStatus, WorkerStatus
 from hopfleet.maps.render import load_lines, table
@@ -94,6 +95,19 @@ def forecast(answer: Forecast) -> Iterator[str]:
         for each in answer.hottest
     )
     yield from table([("router", "replies", "needs", "mean load"), *rows])
+
+
+def preview(answer: Preview) -> Iterator[str]:
+    if answer.inputs or answer.settings:
+        yield f"A reload would take the files on {answer.source}. Nothing has been changed."
+    else:
+        yield "A reload would change nothing."
+    for it in answer.inputs:
+        counts = {"added": it.added, "removed": it.removed, "changed": it.changed}
+        told = ", ".join(f"{count:,} {word}" for word, count in counts.items() if count)
+        yield f"{it.part}: {told}; {it.after:,} in place of {it.before:,}"
+        yield from (f"  {each}" for each in it.examples)
+    yield from (*answer.settings, *answer.notes)
 
 
 def _round(round: RoundStatus) -> Iterator[tuple[str, str]]:

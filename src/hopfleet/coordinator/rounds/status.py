@@ -16,6 +16,7 @@ from hopfleet.coordinator.state import HELD, KEEPER, LEADER, STANDBY, Phase, Rou
 from hopfleet.coordinator.tallies import Tallies
 from hopfleet.coordinator.view import ASK_TIMEOUT_S, REFRESH_S, View
 from hopfleet.core.events import Blindness
+from hopfleet.core.job import Schedule
 from hopfleet.core.reports import RouterLoad, ShardStatus
 from hopfleet.core.status import AgentStatus, FleetStatus, ReplicaStatus, RoundStatus, WorkerStatus
 from hopfleet.net import Unavailable
@@ -123,13 +124,13 @@ async def gather_status(view: View) -> FleetStatus:
     deaf = {name for shard in shards for name in shard.deaf}
     blind = {name for shard in shards for name in shard.blind}
     told, marks = troubles(shards), _marks(shards)
-    now, every_s = time.time(), (state.schedule or config.schedule).every_s
+    now, schedule = time.time(), state.schedule or config.schedule
     return FleetStatus(
         time=now,
         version=state.version or None,
         map_loads=state.manifest.loads if state.manifest else (),
-        round=round_status(state, shards, view.tallies, now, every_s),
-        next_round=state.next_start(every_s) or None,
+        round=round_status(state, shards, view.tallies, now, schedule),
+        next_round=state.next_start(schedule) or None,
         paused=state.paused,
         problem="; ".join(filter(None, [_problem(state, replicas, healths), awaiting(shards)]))
         or flapping(shards)
@@ -287,7 +288,7 @@ async def gather_identities(view: View) -> list[RouterLoad]:
 
 
 def round_status(
-    state: State, shards: Sequence[ShardStatus], tallies: Tallies, now: float, every_s: float
+    state: State, shards: Sequence[ShardStatus], tallies: Tallies, now: float, schedule: Schedule
 ) -> RoundStatus | None:
     """`shards` are those that answered. The others count with what they had done before."""
     if (round := state.round) is None or round.phase is Phase.PUBLISHED:
@@ -301,7 +302,7 @@ def round_status(
         phase = "paused" if state.paused else "probing"
         progress = pace.progress(round, by_shard)
     end = pace.expected_end(round, by_shard, state.manifest, now) if phase == "probing" else None
-    due = state.next_start(every_s)
+    due = state.next_start(schedule)
     return RoundStatus(
         number=round.number,
         phase=phase,
