@@ -61,6 +61,14 @@ def test_routers_that_others_keep_short_of_replies_are_no_loss(tmp_path, routers
     assert watch.routers.counters().tallies["drops"].sum() > 30
 
 
+def test_loss_is_found_once_a_lost_pair_is_back(scene):
+    (watch := scene.watch()).change(scene.fail("A B", Transient.BLACK_HOLE))
+    assert "loss" not in [each.kind for each in watch.run(100)]
+    watch.change(scene.mend("A B"))
+    watch.change(scene.lose("B C", 0.2))
+    assert scene.told(it for it in watch.run(120) if it.kind == "loss") == ["loss B C"]
+
+
 def test_a_short_black_hole_is_no_loss(tmp_path):
     scene = Scene(chain(loss=0.01), tmp_path, watched=PAIRS)
     watch = scene.watch()

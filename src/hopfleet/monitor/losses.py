@@ -21,12 +21,13 @@ from hopfleet.monitor.sentinels import Gate, Sentinels
 from hopfleet.monitor.tallies import LOW, USUAL, Lossy, Tally, is_clean
 
 PERIOD_S, MOST_PER_S = 2.0, 200  # of the sentinels
+IN_ROUND_PER_S = 1.0  # of those, at one router
 MOST_TALLIES = 32  # at once
 AT_A_ROUTER, DURING_ROUND = 4, 2  # tallies that ask one router
 TAIL_LOSSES, TAIL_TURNS = 2, 20  # a way's tail is asked alone, until it has lost so many
 LEAST_TURNS, MOST_TURNS = 30, 240  # at all hops
 PATIENCE_S = 140.0  # from the first sign, after which a link is named with its rivals
-REST_S, LONG_REST_S = 30.0, 600.0  # of a pair; of a responder that limits its replies
+REST_S, LONG_REST_S = 30.0, 600.0  # the second for a lost pair, or a responder with a limit
 FADE_S = 60.0  # of a missed sentinel's weight in the queue
 ENDED = 6.0  # nats
 
@@ -47,7 +48,9 @@ class Losses:
         self._asker, self._impact, self._emit = asker, impact, emit
         self._ways = [*map(Way, courses)]
         self._open: dict[str, Event] = {}  # by subject, each with its latest loss
-        self._crossing: dict[str, list[int]] = {}  # the rows across those
+        self._crossing: dict[str, set[int]] = {}  # the rows across those
+        self._reviewed_at: dict[str, float] = {}
+        self._is_lost = np.zeros(len(courses), bool)  # it rests until its sentinel is answered
         self._most_askers = DURING_ROUND if has_round else AT_A_ROUTER
         self._askers = Counter[Address]()
         self._tallied: set[int] = set()
@@ -57,6 +60,10 @@ class Losses:
         self._sentinels = Sentinels(gate, "loss", len(courses), self._miss)
         self._sentinels.period_s[:] = max(PERIOD_S, len(courses) / MOST_PER_S)
         self._watch(range(len(courses)))
+        if has_round:  # whose time its busiest last hops set
+            it = self._sentinels
+            routers = self._baseline.identity[it.expected]
+            it.period_s[:] = np.maximum(it.period_s, np.bincount(routers)[routers] / IN_ROUND_PER_S)
 
     @property
     def unwatched(self) -> set[str]:
@@ -74,31 +81,43 @@ class Losses:
             self._find_crossing()
 
     def tick(self) -> None:
-        self._sentinels.tick()
-        if (now := self._prober.now) < self._look_at:
-            return
-        self._look_at = now + 1
+        if len(normal := self._sentinels.tick()):
+            back = normal[self._is_lost[normal]]
+            self._rests_until[back], self._is_lost[back] = 0.0, False
+        if (now := self._prober.now) >= self._look_at:
+            self._look_at = now + 1
+            self._look(now)
+
+    def _look(self, now: float) -> None:
+        if rested := {address for address, until in self._limiting.items() if until <= now}:
+            self._limiting = {it: until for it, until in self._limiting.items() if until > now}
+            rows = (n for n, it in enumerate(self._ways) if rested & {*it.responders.values()})
+            self._watch(row for row in rows if row not in self._tallied)
         self._suspicion *= math.exp(-1 / FADE_S)
         is_due = (self._suspicion > 1 / math.e) & (self._rests_until <= now)
         # The pairs across a lossy link take turns, to see it end, and what else they lose.
-        for rows in filter(None, self._crossing.values()):
-            is_due[rows] = False
-            if self._tallied.isdisjoint(rows) and self._rests_until[rows].max() <= now:
-                self._begin(min(rows, key=self._rests_until.item))
+        for subject, rows in self._crossing.items():
+            is_due[[*rows]] = False
+            if not self._tallied.isdisjoint(rows):
+                self._reviewed_at[subject] = now
+            elif rows and now > self._reviewed_at.get(subject, 0.0) + REST_S:
+                row = min(rows, key=self._rests_until.item)
+                if self._rests_until[row] <= now:
+                    self._begin(row)
         due = np.flatnonzero(is_due)
         for row in due[np.argsort(-self._suspicion[due])][: 4 * MOST_TALLIES].tolist():
             self._begin(row)
 
     def _watch(self, rows: Iterable[int]) -> None:
         """At the last responder whose silence tells."""
-        it, now, placed = self._sentinels, self._prober.now, []
+        it, placed = self._sentinels, []
         for row in rows:
             way = self._ways[row]
             for hop, address in reversed([*way.responders.items()][1:]):
                 is_target = hop == way.target
                 id = self._baseline.id(way.course.last if is_target else address)
                 is_tight = id == NONE or self._baseline.rate[id] < TIGHT_RATE
-                if not is_tight and self._limiting.get(address, 0.0) <= now:
+                if not is_tight and address not in self._limiting:
                     it.flow_hop[row], it.expected[row] = way.course.flow_hop.at(hop), id
                     it.end[row] = End.REACHED if is_target else NONE
                     placed.append(row)
@@ -133,11 +152,13 @@ class Losses:
             if self.of(row) or await self._loses_at_its_end(row, hops):
                 rest_s = REST_S * await self._locate(row, hops, times)
         except Strayed:
-            rest_s = REST_S
-            for course in await self._asker.traces([way.course.flow_hop]):
-                if not course.is_lost:
-                    self._ways[row] = Way(course)
-                    self._find_crossing()
+            courses = [
+                it for it in await self._asker.traces([way.course.flow_hop]) if not it.is_lost
+            ]
+            self._is_lost[row], rest_s = not courses, REST_S if courses else LONG_REST_S
+            for course in courses:
+                self._ways[row] = Way(course)
+                self._find_crossing()
         self._askers -= Counter(way.responders[hop] for hop in hops)
         self._tallied.remove(row)
         self._suspicion[row], self._rests_until[row] = 0, self._prober.now + rest_s
@@ -235,6 +256,7 @@ class Losses:
             if any(is_clean(each, clean, lossy, ENDED) for each in (*past, *runs)):
                 now = self._prober.now
                 del self._open[event.subject], self._crossing[event.subject]
+                self._reviewed_at.pop(event.subject, None)
                 self._emit(
                     replace(way.course.sequel(event, Kind.LOSS, Times(0, now), now), loss=0.0)
                 )
@@ -247,7 +269,7 @@ class Losses:
         for subject, event in self._open.items():
             far = parse(event.far or "::")
             rows = (row for row, way in enumerate(self._ways) if far in way.routers.values())
-            self._crossing[subject] = [row for row in rows if self._ways[row].hop_into(event)]
+            self._crossing[subject] = {row for row in rows if self._ways[row].hop_into(event)}
 
 
 def _would_meet(one: Way, other: Way) -> bool:
