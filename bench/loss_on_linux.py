@@ -1,7 +1,7 @@
 """Loss on Linux routers in network namespaces, as the monitor, `trace --count` and mtr see it.
 
 As root: python -m bench.loss_on_linux --percent 10 30
-The routers keep the kernel's own limit of one error a second for each source.
+The routers keep the kernel's own limit for each source.
 """
 
 import argparse
@@ -53,8 +53,9 @@ def try_link(lab: Lab, state: str, near: str, far: str, percent: int) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--percent", type=int, nargs="+", default=[10, 30])
-    percents = parser.parse_args().percent
-    with linux_routers(kernel_limit_ms=1000) as lab, tempfile.TemporaryDirectory() as scratch:
+    parser.add_argument("--limit-ms", type=int, default=100, help="net.ipv6.icmp.ratelimit")
+    given = parser.parse_args()
+    with linux_routers(given.limit_ms) as lab, tempfile.TemporaryDirectory() as scratch:
         files = {
             "targets": "2001:db8:100::/48\n2001:db8:201::/48\n",
             "vantages": "name,address\n" + "".join(f"v{n},{it}\n" for n, it in enumerate(VANTAGES)),
@@ -70,7 +71,7 @@ def main() -> None:
                 assert fleet.stdout
                 print(fleet.stdout.readline().decode(), flush=True)
                 time.sleep(30)
-                for n, percent in enumerate(percents):
+                for n, percent in enumerate(given.percent):
                     try_link(lab, options[-1], *LINKS[n % len(LINKS)], percent)
             finally:
                 fleet.terminate()

@@ -7,6 +7,7 @@ import threading
 from contextlib import closing
 from http.client import HTTPConnection
 from pathlib import Path
+from unittest.mock import AsyncMock
 from urllib.parse import urlencode
 
 import jsonschema
@@ -22,6 +23,7 @@ from hopfleet.api.library import Lane, SharedLookup
 from hopfleet.cli import app
 from hopfleet.client import Client
 from hopfleet.core.errors import HopfleetError, InputError
+from hopfleet.core.orders import Preview
 from hopfleet.events.render import since_mapped
 from hopfleet.mapfile import checksums
 from hopfleet.mapfile.manifest import read_manifest, write_manifest
@@ -62,12 +64,14 @@ def test_every_described_operation_answers_as_described(url, fleet, monkeypatch)
     monkeypatch.setattr(event_routes, "STREAM_S", 0)
     fleet.report(change("a link", near=ip(1), far=ip(2)))
     description = json.loads(fetch(url, "/v1/openapi.json").body)
-    assert len(description["paths"]) == len(routes.ROUTES)
+    described = [(path, *it) for path, its in description["paths"].items() for it in its.items()]
+    assert len(described) == len(routes.ROUTES)
+    fleet.maintain = AsyncMock(side_effect=lambda window: window)
+    fleet.preview = AsyncMock(return_value=Preview(None))
     values = {"version": 2, "name": "manifest.json", "vantage": "v0", "target": prefix(0)}
     values |= {"router": ip(2), "near": ip(1), "far": ip(2), "asn": 64500, "id": 1}
     pairs, drained = {"pairs": [["v0", prefix(1)]]}, {"routers": [ip(2)], "links": [[ip(2), ip(7)]]}
-    for path, operations in description["paths"].items():
-        ((method, operation),) = operations.items()
+    for path, method, operation in described:
         parameters = operation["parameters"]
         assert re.findall(r"{(\w+)}", path) == [p["name"] for p in parameters if p["in"] == "path"]
         query = {
@@ -77,14 +81,15 @@ def test_every_described_operation_answers_as_described(url, fleet, monkeypatch)
         }
         route = f"{path.format(**values)}?{urlencode(query)}"
         question = json.dumps(drained if "drain" in path else pairs).encode()
-        question = b'{"action": "pause"}' if "commands" in path else question
+        question = b'{"action": "reload"}' if "commands" in path else question
+        question = b'{"until": 1}' if "maintenance" in path else question
         body = None if method == "get" else TRACE if "traces" in path else question
         response = fetch(url, route, body, Authorization=f"Bearer {fleet.grant('x', 'operate')}")
         assert response.status == 200, (route, response.body)
-        is_from_map = re.search("{version}|/pairs|/traces", path)
+        is_from_map = re.search("{version}|/pairs|/traces|/check", path)
         assert response.headers["Map-Version"] == ("2" if is_from_map else None)
-        described = operation["responses"]["200"]["content"]
-        assert described.keys() & {response.headers.get_content_type(), "*/*"}, route
+        media = operation["responses"]["200"]["content"]
+        assert media.keys() & {response.headers.get_content_type(), "*/*"}, route
         if content := operation["responses"]["200"]["content"].get("application/json"):
             schema = content["schema"] | {"components": description["components"]}
             jsonschema.validate(json.loads(response.body), schema)

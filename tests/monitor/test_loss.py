@@ -24,7 +24,7 @@ def test_a_lossy_link_is_one_event_until_it_is_mended(scene, link, loss):
     watch = scene.watch()
     watch.change(scene.lose(link, loss))
     assert scene.told(events := watch.run(180)) == [f"loss {link}"]
-    assert events[0].loss == pytest.approx(1 - (1 - loss) ** 2, rel=0.5)
+    assert events[0].loss == pytest.approx(1 - (1 - loss) ** 2, abs=0.15)
     assert not watch.run(70)
     losses = {each.vantage: each.loss for each in watch.readings}
     assert losses["v000"] > 0 and (losses["v001"] > 0) == (link != "up0 core")
@@ -39,8 +39,8 @@ def test_it_outlasts_a_round_and_hides_no_other(scene, tmp_path):
     watch.change(scene.lose("B C", 0.25))
     assert scene.told(watch.run(180)) == ["loss B C"]
     assert not next_round(watch, tmp_path)
-    watch.change(scene.lose("core A", 0.1))
-    assert scene.told(watch.run(240)) == ["loss core A"]
+    watch.change(scene.lose("up0 core", 0.15))
+    assert scene.told(watch.run(240)) == ["loss up0 core"]
     watch.change(scene.lose("B C", 0))
     assert scene.told(watch.run(300)) == ["loss B C"] and len(watch.log.open) == 1
 

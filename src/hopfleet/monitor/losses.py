@@ -22,6 +22,7 @@ from hopfleet.monitor.tallies import LOW, USUAL, Lossy, Tally, is_clean
 
 PERIOD_S, MOST_PER_S = 2.0, 200  # of the sentinels
 IN_ROUND_PER_S = 1.0  # of those, at one router
+MOST_PART = 0.1  # of a router's rate, for one of them
 MOST_TALLIES = 32  # at once
 AT_A_ROUTER, DURING_ROUND = 4, 2  # tallies that ask one router
 TAIL_LOSSES, TAIL_TURNS = 2, 20  # a way's tail is asked alone, until it has lost so many
@@ -58,12 +59,11 @@ class Losses:
         self._suspicion, self._rests_until, self._first_missed = np.zeros((3, len(courses)))
         self._look_at = 0.0
         self._sentinels = Sentinels(gate, "loss", len(courses), self._miss)
-        self._sentinels.period_s[:] = max(PERIOD_S, len(courses) / MOST_PER_S)
-        self._watch(range(len(courses)))
+        self._periods_s = np.full(len(courses), max(PERIOD_S, len(courses) / MOST_PER_S))
         if has_round:  # whose time its busiest last hops set
-            it = self._sentinels
-            routers = self._baseline.identity[it.expected]
-            it.period_s[:] = np.maximum(it.period_s, np.bincount(routers)[routers] / IN_ROUND_PER_S)
+            ends = self._baseline.identity[[each.ids[each.top] for each in courses]]
+            self._periods_s = np.maximum(self._periods_s, np.bincount(ends)[ends] / IN_ROUND_PER_S)
+        self._watch(range(len(courses)))
 
     @property
     def unwatched(self) -> set[str]:
@@ -109,19 +109,20 @@ class Losses:
             self._begin(row)
 
     def _watch(self, rows: Iterable[int]) -> None:
-        """At the last responder whose silence tells."""
-        it, placed = self._sentinels, []
+        """At the last responder whose silence tells, and that can bear it if any can."""
+        it, rates, placed = self._sentinels, self._baseline.rate, []
         for row in rows:
-            way = self._ways[row]
-            for hop, address in reversed([*way.responders.items()][1:]):
-                is_target = hop == way.target
-                id = self._baseline.id(way.course.last if is_target else address)
-                is_tight = id == NONE or self._baseline.rate[id] < TIGHT_RATE
-                if not is_tight and address not in self._limiting:
-                    it.flow_hop[row], it.expected[row] = way.course.flow_hop.at(hop), id
-                    it.end[row] = End.REACHED if is_target else NONE
-                    placed.append(row)
-                    break
+            way, ids = self._ways[row], dict[int, int]()
+            for hop, address in [*way.responders.items()][1:]:
+                id = self._baseline.id(way.course.last if hop == way.target else address)
+                if id != NONE and address not in self._limiting:
+                    ids[hop] = id
+            if ids:
+                hop = max(ids, key=lambda hop: (rates[ids[hop]] >= TIGHT_RATE, hop))
+                it.flow_hop[row], it.expected[row] = way.course.flow_hop.at(hop), ids[hop]
+                it.end[row] = End.REACHED if hop == way.target else NONE
+                it.period_s[row] = max(self._periods_s[row], 1 / (MOST_PART * rates[ids[hop]]))
+                placed.append(row)
         it.begin(np.array(placed, int))
 
     def _miss(self, row: int) -> None:
@@ -192,7 +193,7 @@ class Losses:
             tally, is_last = counting.tally, turn >= MOST_TURNS
             if (heard := tally.heard()).keys().isdisjoint(way.tail[-2:]):
                 raise Strayed
-            lossy = [*tally.lossy()]
+            lossy = [*tally.lossy([hop for hop in heard if self._is_tight(way.responders[hop])])]
             is_late = is_last or self._prober.now > times.first_seen + PATIENCE_S
             for each in lossy:
                 self._take(way, each, times, may_doubt=is_late)
@@ -210,6 +211,13 @@ class Losses:
                     break
                 self._limiting[way.responders[hop]] = self._prober.now + LONG_REST_S
         return bool(lossy or self.of(row))
+
+    def _is_tight(self, address: Address) -> bool:
+        id, learned = self._baseline.id(address), self._prober.learned_rate(address)
+        return (
+            min(self._baseline.rate[id] if id != NONE else math.inf, learned or math.inf)
+            < TIGHT_RATE
+        )
 
     def _event_of(self, way: Way, lossy: Lossy) -> Event | None:
         """An open one that may be about it."""

@@ -72,11 +72,14 @@ class Tally:
         counts = [count for each, count in self.heard().items() if each < hop]
         return stretches(counts)[-1].total if counts else Count(0, 0)
 
-    def lossy(self) -> Iterator[Lossy]:
+    def lossy(self, tight: Collection[int]) -> Iterator[Lossy]:
+        """What a `tight` hop's router loses may be its own, so loss may begin after that."""
         hops, counts = [*(heard := self.heard())], [*heard.values()]
         for onset in onsets(counts):
             if onset.loss >= LEAST_LOSS and self._proves(onset, hops):
-                links = [(hops[n - 1], hops[n]) for n in (onset.after.start, *onset.rivals)]
+                starts, first = [onset.after.start, *onset.rivals], onset.after.start
+                starts += [first + 1] * (hops[first] in tight and first + 1 not in starts)
+                links = [(hops[n - 1], hops[n]) for n in starts if n < len(hops)]
                 links = [each for each in links if each[1] != self._target]
                 yield Lossy(*links[0], self._latest_loss(onset, hops), links[1:])
 
