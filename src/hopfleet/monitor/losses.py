@@ -91,8 +91,8 @@ class Losses:
     def _look(self, now: float) -> None:
         if rested := {address for address, until in self._limiting.items() if until <= now}:
             self._limiting = {it: until for it, until in self._limiting.items() if until > now}
-            rows = (n for n, it in enumerate(self._ways) if rested & {*it.responders.values()})
-            self._watch(row for row in rows if row not in self._tallied)
+            moved = (n for n, it in enumerate(self._ways) if rested & {*it.responders.values()})
+            self._watch(row for row in moved if row not in self._tallied)
         self._suspicion *= math.exp(-1 / FADE_S)
         is_due = (self._suspicion > 1 / math.e) & (self._rests_until <= now)
         # The pairs across a lossy link take turns, to see it end, and what else they lose.
