@@ -76,7 +76,7 @@ SAMPLE_FROM = 0.5  # of the work; by then hot routers are known, and their piece
 HEAT_PRICE = 30  # a reply from the hottest router costs as much as this many from idle ones
 DEAR = 3  # the price from which a router is not asked only to learn whether a flow passed it
 REPRICE_S = 0.5  # prices follow the whole round's load, so they move slowly
-REPRICED_PER_S = 2_000  # routers that nobody has asked lately; a large round's prices move slowly
+REPRICED_PER_S = 500  # routers that nobody has asked lately; a large round's prices move slowly
 
 # Walks
 

@@ -194,11 +194,11 @@ class Flows:
     def __init__(self, job: Job, random: Random) -> None:
         self.random = random
         self._method = Method[job.settings.protocol.upper()]
-        self._addresses = job.targets.address.tobytes()
-        self._free_bits = job.targets.free_bits.tobytes()
+        self._addresses = np.ravel(job.targets.address).data  # views, of the whole round's
+        self._free_bits = np.ravel(job.targets.free_bits).data
 
     def address(self, prefix: int) -> Address:
-        return self._addresses[16 * prefix : 16 * prefix + 16]
+        return self._addresses[16 * prefix : 16 * prefix + 16].tobytes()
 
     def steady(self, vantage: int, prefix: int, rank: int) -> Flow:
         """The same flow in every round, so that maps can be compared."""
@@ -215,13 +215,14 @@ class Flows:
     def draw(self, vantage: int, prefix: int, rank: int, *, roam: bool = True) -> Flow:
         """A new flow. To `roam` among the prefix's addresses also moves balancers that hash only
         the destination; otherwise it goes to the target's own address."""
-        draw, own = self.random.getrandbits(32), int.from_bytes(self.address(prefix)[14:])
+        addresses, draw = self._addresses, self.random.getrandbits(32)
+        own = addresses[16 * prefix + 14] << 8 | addresses[16 * prefix + 15]
         flow = self.of_key(vantage, prefix, _key(own, self._free_bits[prefix] * roam, draw), rank)
         flow.drawn = flow.number
         return flow
 
     def of_key(self, vantage: int, prefix: int, key: int, rank: int = 0) -> Flow:
-        target = self._addresses[16 * prefix : 16 * prefix + 14] + (key >> 16).to_bytes(2)
+        target = self.address(prefix)[:14] + (key >> 16).to_bytes(2)
         return Flow(vantage, self._method, target, key & 0xFFFF, prefix, Purpose.MAP, rank)
 
     def steady_keys(self, prefix: Array) -> Array:

@@ -106,5 +106,7 @@ class Process:
         """One message, which may be lost or overtaken."""
         world, conditions = self.world, self.world.conditions
         cut = world.now < max(self._mute_until, to._deaf_until)
-        if not cut and world.random.random() >= conditions.loss:
+        if world.instant and not cut:
+            heappush(world.events, (world.now + _ROUNDING_S, next(world.order), to, arrive))
+        elif not cut and world.random.random() >= conditions.loss:
             to.after(conditions.delay_s + conditions.jitter_s * world.random.expovariate(1), arrive)

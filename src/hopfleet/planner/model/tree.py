@@ -295,6 +295,19 @@ class Tree:
             known[node] = vantages
         return known.get(node, 0)
 
+    def is_shared(self, node: Node) -> bool:
+        """Whether several vantages' flows may pass a router. It seldom has to look far."""
+        vantages, seen, stack = set[int](), {node}, [node]
+        while stack and len(vantages) < 2:
+            for each in (node := stack.pop()).interfaces:
+                if each in self.ingresses:
+                    vantages.update([vantage for vantage, _ in self.ingresses[each]])
+            for arc in self._before.get(node, ()):
+                if arc.near not in seen:
+                    seen.add(arc.near)
+                    stack.append(arc.near)
+        return len(vantages) > 1
+
     def places(self, node: Node) -> list[Place]:
         """One for each vantage whose flows may pass a router."""
         found: dict[int, int] = {}

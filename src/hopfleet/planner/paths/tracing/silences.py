@@ -42,7 +42,7 @@ def placing_probe(
 def _measure(tree: Tree, reading: Reading, arc: Arc, hop: int) -> _Probe | None:
     """Once two vantages have asked about a silent arc, the next asks each of its hops. That
     spares the later ones."""
-    if not tree.has(arc) or tree.is_measured(arc) or tree.passing(arc.near, {}).bit_count() < 2:
+    if not tree.has(arc) or tree.is_measured(arc) or not tree.is_shared(arc.near):
         return None
     if tree.measurers.setdefault(arc, ref(reading))() is not reading:
         return None

@@ -77,7 +77,8 @@ class Tracer:
         self.at_once = max(constants.PAIRS_AT_ONCE // len(job.vantages), 1)  # blocks being spanned
         self._rate = job.settings.share * job.settings.budget.rate
         self._dear: set[Node] = set()
-        self._priced_at = prober.now
+        self._fresh: set[Node] = set()  # priced on a reply, since prices last went stale
+        self._priced_at = self._stale_at = prober.now
 
     def with_same_graph(self) -> "Tracer":
         """One whose own work can be waited for."""
@@ -170,13 +171,20 @@ class Tracer:
         interface.seen_by |= 1 << flow.vantage
         if not interface.before and result.hop_limit > 1 and interface not in self.leads:
             self.leads[interface] = Lead(flow, result.hop_limit)
-        self.price(interface.node)
-        waited_s = self.prober.now - self._priced_at
-        if waited_s > constants.REPRICE_S and waited_s * constants.REPRICED_PER_S > len(self._dear):
-            self._priced_at, dear, self._dear = self.prober.now, self._dear, set()
+        if self.prober.now > self._stale_at:
+            self._reprice()
+        if interface.node not in self._fresh:
+            self._fresh.add(interface.node)
+            self.price(interface.node)
+        return interface
+
+    def _reprice(self) -> None:
+        now = self.prober.now
+        self._stale_at, self._fresh = now + constants.REPRICE_S, set()
+        if (now - self._priced_at) * constants.REPRICED_PER_S > len(self._dear):
+            self._priced_at, dear, self._dear = now, self._dear, set()
             for node in dear:
                 self.price(node)
-        return interface
 
     def price(self, node: Node) -> float:
         if node.interfaces:
