@@ -2,7 +2,7 @@
 
 import pytest
 
-from hopfleet.budget.pricing.discovery import DARK_S, DARK_VANTAGES, Discovery
+from hopfleet.budget.pricing.discovery import DARK_S, DARK_VANTAGES, EXPIRED, Discovery
 from hopfleet.budget.pricing.gauges import Gauges
 from hopfleet.budget.pricing.requests import Request
 from hopfleet.budget.pricing.responder_estimate import ResponderEstimate
@@ -49,6 +49,25 @@ def test_repeats_of_a_hop_that_their_flow_has_passed_are_not_held():
         repeat = Request()
         repeat.flow, repeat.hop_limit, repeat.flags, repeat.footprint = flow.again(), hop, 0, ()
         assert discovery.holds(repeat) == (hop > 9)
+
+
+def test_more_go_at_once_while_a_vantages_probes_keep_expiring_at_that_hop():
+    discovery = Discovery(RESPONDER_ESTIMATE)
+
+    def ask(number, hop=9):
+        request = Request()
+        request.flow, request.hop_limit = Flow(0, Method.UDP, TARGET, number, prefix=0), hop
+        request.flags, request.footprint, request.slot = 0, (), 0.0
+        return request
+
+    first = [ask(number) for number in range(4)]
+    assert [discovery.holds(each) for each in first] == [False] * 3 + [True]
+    for number in range(EXPIRED):
+        discovery.take_hop(ask(100 + number).flow, 9)
+    assert discovery.holds(ask(4, hop=10))
+    assert not discovery.holds(ask(5))
+    discovery.take_timeout(first[0])
+    assert discovery.holds(ask(6))
 
 
 def test_a_listed_burst_counts_before_its_router_has_refused_anything():

@@ -9,7 +9,7 @@ refusal is dear, they go one by one, since the first may show that the others ar
 
 import math
 from bisect import insort
-from collections import deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Collection
 from heapq import heappop, heappush
 from itertools import islice
@@ -33,6 +33,9 @@ FIRST_PART, HELD_PART = 0.3, 0.2
 # Between two looks at a full lane, unless a reply makes room. Live traces' places hang on more.
 LOOK_S, LIVE_LOOK_S = 2.0, 0.09
 SWEPT_PER_S = 500  # lanes
+# Where a vantage's probes of one hop limit keep expiring, as in a search, only a change of route
+# could have them held. They take this part, after so many in a row.
+EXPIRING_PART, EXPIRED = 0.6, 8
 DARK_VANTAGES = 9  # whose silences speak for all, since the last hop may filter a few
 DARK_S = 5.0  # for which a silence counts
 
@@ -53,6 +56,8 @@ class Discovery:
         # Of the prefixes that hold probes up: the last hop heard, by flow, and counted from each
         # router.
         self._furthest: dict[int, dict[Address | int, int]] = {}
+        # And how many probes in a row have expired, by vantage and hop.
+        self._expired: defaultdict[int, Counter[tuple[int, int]]] = defaultdict(Counter)
         self._sent: dict[Address, list[Request]] = {}
         self._waiting: dict[Address, deque[Request]] = {}
         self._freed: dict[Address, None] = {}  # where any that waits may no longer have to
@@ -157,6 +162,7 @@ class Discovery:
 
     def take_timeout(self, request: Request) -> None:
         """One that has waited long leaves its place at once."""
+        self._doubt_expiry(request)
         if request.slot + LATE_S <= self._now and hasattr(request, "lane"):
             self._answered[request.lane] = None
 
@@ -183,6 +189,12 @@ class Discovery:
             for key, hops in filter(None, [(_key(flow), hop), last]):
                 furthest[key] = max(furthest.get(key, 0), hops)
             self._answered[flow.target] = None
+            if flow.prefix != NO_PREFIX:
+                self._expired[flow.prefix][flow.vantage, hop] += 1
+
+    def _doubt_expiry(self, request: Request) -> None:
+        if counts := self._expired.get(request.flow.prefix):
+            del counts[request.flow.vantage, request.hop_limit]
 
     def take_wavering(self, flow: Flow) -> None:
         """Two routers have answered one of its hops."""
@@ -241,6 +253,7 @@ class Discovery:
 
     def take_passage(self, request: Request) -> None:
         """A host has answered it."""
+        self._doubt_expiry(request)
         if self._is_scout(request):
             self._unheard.pop(request.flow.target, None)
             self._part_lanes(request.flow.target)
@@ -266,6 +279,8 @@ class Discovery:
         self._sent = {a: sent for a in self._sent if (sent := self._held_at(a))}
         busy = {toward(each.flow) for sent in self._sent.values() for each in sent}
         self._furthest = {prefix: self._furthest[prefix] for prefix in busy & self._furthest.keys()}
+        for prefix in self._expired.keys() - busy:
+            del self._expired[prefix]
 
     def _most_beside(self, request: Request) -> float:
         flow, is_dear = request.flow, self._responder_estimate.dear_refuser(request)
@@ -277,7 +292,9 @@ class Discovery:
         last = self._last_before(request)
         if (is_open and self._is_dark(flow, last)) or self._falls_short(request, last):
             return math.inf
-        return 1 if is_dear else self._most(flow, last and last[0])
+        counts = self._expired.get(flow.prefix) if is_open else None
+        is_expiring = bool(counts and counts[flow.vantage, request.hop_limit] >= EXPIRED)
+        return 1 if is_dear else self._most(flow, last and last[0], is_expiring=is_expiring)
 
     def _is_dark(self, flow: Flow, last: _Last) -> bool:
         if flow.target not in self._unanswered:
@@ -286,8 +303,9 @@ class Discovery:
             return False
         return self._dark.get(_stretch(flow, last), 0.0) > self._now
 
-    def _most(self, flow: Flow, router: Address | None = None) -> int:
+    def _most(self, flow: Flow, router: Address | None = None, *, is_expiring: bool = False) -> int:
         part = FIRST_PART if flow.prefix == NO_PREFIX else self._part  # a user waits for those
+        part = EXPIRING_PART if is_expiring else part
         return max(int(part * self._responder_estimate.burst_toward(flow, router)), 1)
 
     def _held_at(self, address: Address) -> list[Request]:
