@@ -20,6 +20,7 @@ from hopfleet.planner.last_hops.waves import doubling, together
 from hopfleet.planner.probing import Flow, Unsent
 
 _End: TypeAlias = tuple[int, Address]  # a way's last router, after its hop
+_FLOWS = range(1), range(1, constants.WAY_BACK_FLOWS)  # in waves; the first tells as a rule
 
 
 class _Barred(Unsent):
@@ -96,7 +97,7 @@ class _Ways:
         """By the signs that leave no doubt."""
         a, c = self._a, self._c
         to_a, to_c = self._to[a], self._to[c]
-        for numbers in doubling(constants.WAY_BACK_FLOWS):
+        for numbers in _FLOWS:
             await self._follow([a, c], numbers)
             if self._passes(c, a) or self._passes(a, c) or a in self._before:
                 return WayBack.NO
@@ -123,7 +124,7 @@ class _Ways:
         `c` end. Both ends are routed and guarded alike, so those have ended at its router."""
         a, to_c = self._a, self._to[self._c]
         ends = {_came_back(way, way.top) for way in to_c if way.top}
-        for numbers in doubling(constants.WAY_BACK_FLOWS):
+        for numbers in _FLOWS:
             for way in await self._follow(link_peers(self._c), numbers):
                 hop = min((hop for hop in way.routers if way.routers[hop] == a), default=0)
                 if hop <= max(each.top for each in to_c) or _distances(to_c) - {hop}:
@@ -207,7 +208,7 @@ class _Ways:
         if distances and share_a_link(b, self._c):
             return True
         # Both also end alike at a hub, or at a border that guards them. Then `b` is no further.
-        for numbers in doubling(constants.WAY_BACK_FLOWS):
+        for numbers in _FLOWS:
             ways = await self._follow([b], numbers)
             if max(way.top for way in ways) >= min(distances, default=top + 1):
                 return True
@@ -257,10 +258,12 @@ async def way_to(
         await _ask(context, way, at, loop.routers.get(at) if at < hop else None)
 
     first = max(hop - 1, 1)
-    for at in range(first, hop + constants.LONG_LOOK):
-        await ask(at)
-        if way.arrival or way.refusal or at > max(way.top, first) + constants.SHORT_LOOK:
-            break
+    hops, end = range(first, first + 1), hop + constants.LONG_LOOK
+    while hops and not (way.arrival or way.refusal):
+        await together(context.prober.tasks, map(ask, hops))
+        # After a silence more are likely, and each would take a timeout.
+        last = hops.stop if way.top == hops[-1] else max(way.top, first) + constants.SHORT_LOOK + 1
+        hops = range(hops.stop, min(last + 1, end))
     if way.arrival:
         first = min(first, distance(way.arrival))
     for at in range(first - 1, max(first - constants.LONG_LOOK // 2, 0), -1):

@@ -74,7 +74,7 @@ class WaysIn:
             if (left := left - len(wave)) <= 0:
                 return loop
             wave = []
-            for _ in range(min(left, constants.FLOW_TRIES)):
+            for _ in range(left):  # all at once, since each reading may take half a minute
                 if not (view := views.best(tried, None) or views.best(tried := [], None)):
                     return loop
                 tried.append(view.vantage)
