@@ -51,16 +51,15 @@ def test_a_hot_routers_links_get_fewer_flows_and_least_if_they_cross_a_silence()
     assert flows_due(gap) < 1 < stopping_point(1) / 2 < flows_due(direct) < stopping_point(1)
 
 
-def stretch(networks=()):
+def stretch():
     """One link of a tree, and a function for the flows that it deserves."""
     graph = Graph(1, ())
     near, far = (graph.interface(address(name)) for name in "ab")
-    tree = Tree(graph, Destination(0, constants.DOUBT, networks=set(networks)), 0, None)
+    tree = Tree(graph, Destination(0, constants.DOUBT), 0, None)
     tree.add(link := graph.link(near, far, ()), Evidence.MEASURED)
 
-    def flows(cost=1.0):
-        worth = effort.worth_for_links(tree, near.node, shards=1, is_new=False)
-        return effort.flows_worth([link.arc], worth * effort.CARE / cost)
+    def flows(cost=1.0, shared=0):
+        return effort.flows_worth([link.arc], effort.worth(tree, link.arc, shared, 0) / cost)
 
     return link, flows
 
@@ -69,26 +68,50 @@ def test_twice_the_cost_is_worth_one_flow_less_and_a_router_without_room_gets_no
     link, flows = stretch()
     assert flows(2) == pytest.approx(flows() - 1)
     link.far.node.search_price = 1 + constants.HEAT_PRICE
-    assert flows(effort.CARE) < 1
+    assert flows() == 0
 
 
-def test_flows_toward_other_prefixes_spare_no_search_in_the_last_network():
-    for networks in (), [address("a")[: constants.NETWORK_BYTES]]:
-        link, flows = stretch(networks=networks)
-        before = flows()
-        link.cross(1000)
-        assert flows() == before if networks else flows() < 1
+def test_a_stretch_gets_fewer_flows_the_more_of_it_has_been_searched():
+    _, flows = stretch()
+    assert flows() > flows(shared=1) > flows(shared=len(effort.LINK_WORTH) - 1) == 0
 
 
-@pytest.mark.parametrize("prefixes", [0, 1_000])
-def test_a_stretch_that_another_tree_has_searched_is_searched_again_for_many_prefixes(prefixes):
-    prober, tracer, tree = planted(lambda flow: f"a {'bx'[draw(flow, 2)]} c z", "a b c z")
-    links(tracer.graph, "a x c")
-    search = Search(tracer, tree, prefixes)
-    tracer.searched.update(key for arc in tree.fresh for key in search._keys(arc))
-    prober.run(search.run())
-    assert (tracer.graph.interface(address("x")).node in tree.next) == bool(prefixes)
-    assert bool(prober.sent) == bool(prefixes)
+def classes(way, chains):
+    """A tree for each chain, and each of its own origin."""
+    prober, tracer, first = planted(way, chains[0])
+    trees, graph = [first], tracer.graph
+    for chain in chains[1:]:
+        goal = graph.interface(address(chain.split()[-1]))
+        trees.append(tree := Tree(graph, Destination(0, constants.DOUBT), 0, goal))
+        tree.ingresses = first.ingresses
+        for vantage, start in enumerate(graph.vantages):
+            for link in links(graph, f"v{vantage} {chain}", start):
+                tree.add(link, Evidence.MEASURED)
+        tree.add(graph.link(goal, graph.end, ()), Evidence.MEASURED)
+    return prober, tracer, trees
+
+
+@pytest.mark.parametrize("is_stranger", [False, True])
+def test_a_searched_stretch_is_left_alone_but_by_a_class_that_may_differ_there(is_stranger):
+    prober, tracer, trees = classes(lambda flow: f"a {'bx'[draw(flow, 2)]} c z", ["a b c z"] * 2)
+    prober.run(Search(tracer, trees[0], 1_000).run())
+    sent, trees[1].is_stranger = len(prober.sent), is_stranger
+    prober.run(Search(tracer, trees[1], 1_000).run())
+    other_side = tracer.graph.interface(address("x")).node
+    assert other_side in trees[0].next
+    assert (other_side in trees[1].next) == (len(prober.sent) > sent) == is_stranger
+
+
+def test_a_hub_answers_searches_for_its_links_and_not_for_the_classes_that_cross_it():
+    chains, current = [f"a hub z{n}" for n in range(200)], []
+    prober, tracer, trees = classes(lambda _: current[-1], chains)
+    replies = []
+    for chain, tree in zip(chains, trees, strict=True):
+        current.append(chain)
+        tree.fresh = tree.next[tracer.graph.interface(address("a")).node][:]
+        prober.run(Search(tracer, tree, 1_000).run())
+        replies.append(sum(result.responder == address("hub") for _, result in prober.sent))
+    assert 0 < replies[len(trees) // 4] == replies[-1] < 60
 
 
 def test_a_search_is_as_careful_on_a_map_of_any_size():

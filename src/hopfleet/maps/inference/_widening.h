@@ -3,9 +3,8 @@
 #include <math.h>
 
 enum { REACH = 6 }; /* nodes ahead that an arc is known to lead to */
-/* In nats. A true branch that is left out costs little, and a false one the whole path. But few
-   borrowed ones are false, and a search sends only a few flows. */
-enum { VETO = 3 };
+/* In nats. A true branch that is left out costs little, and a false one the whole path. */
+enum { VETO = 2 };
 
 /* A *row* is an answering hop of the reference path. A *move* is the key of a node or an arc, and of the
    first row that lies ahead of it. */

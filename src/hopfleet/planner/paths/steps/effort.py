@@ -7,7 +7,7 @@ from itertools import islice
 
 from hopfleet.evidence.rules import flows_needed
 from hopfleet.planner import constants
-from hopfleet.planner.model.graph import Arc, Node
+from hopfleet.planner.model.graph import Arc
 from hopfleet.planner.model.tree import Tree
 
 MISS = 0.03  # the chance of missing one of a bundle's links
@@ -15,14 +15,15 @@ MISS = 0.03  # the chance of missing one of a bundle's links
 # are sent for an arc, down to LEAST_EFFORT.
 ARC_THRIFT, LEAST_EFFORT = 0.25, 0.55
 
-# What looking for a branch is worth, in replies of an idle router. It is likelier beside a new arc,
-# and where other trees have had one.
-STRETCH_WORTH, LIKELIER = 64, 8
+# What looking for a branch is worth, in replies of an idle router. Most diamonds are short, so it
+# falls with each router that a stretch shares with one that has been searched.
+LINK_WORTH = 32, 8, 4, 0, 0
+PATH_WORTH = 1 / 8  # for each prefix whose paths would all list it; halved by each such router
+LIKELIER = 4  # times that, where other trees have had a branch
 STRETCH_THRIFT = 1.5  # the power of the price, as other trees' flows pass a hot router anyway
-FAMILIAR = 4  # times the flows that an arc needs, at which a new stretch is worth a quarter
-PATH_WORTH = 1 / 8  # for each prefix whose paths would all list the branch
+THOROUGH = 4  # flows, from which on a search also stands for the longer stretches that it has had
+CARE = 10  # times the patience, while the routers have replies to spare
 NEAR_END = 6  # hops
-CARE = 10  # times the worth and the patience, while the routers have replies to spare
 
 HOPELESS = 24  # flows for each that passes a router, beyond which another tree must find it
 RARE = 12  # of those, beyond which new addresses seldom get there
@@ -46,27 +47,25 @@ def width(arcs: list[Arc]) -> int:
     return sum([len(arc.interfaces) for arc in arcs])
 
 
-def worth_for_links(tree: Tree, node: Node, shards: int, *, is_new: bool) -> float:
-    """Of a router that begins a stretch that no tree has had, or even a new arc."""
-    arcs = tree.next[node]
-    worth = STRETCH_WORTH * (LIKELIER if is_new or any(arc.twins for arc in arcs) else 1)
-    searches, crossings = node.searches + 0.5, 0.0
-    if not tree.is_particular(node):  # so other shards' trees pass it too, and say something
-        searches *= math.sqrt(shards)
-        crossings = min([arc.flows for arc in arcs]) * math.sqrt(shards)
-    luck = min(len(node.arcs) / searches, 1)  # of its searches, at most so many found a next hop
-    return worth * luck / (1 + crossings / (FAMILIAR * stopping_point(width(arcs)))) ** 2
+def worth(tree: Tree, arc: Arc, shared: int, prefixes: float) -> float:
+    """Of a stretch that has so many `shared` routers after its first arc with a searched one.
+
+    No more of a router's searches can have found a next hop than it has. So they stop when they
+    are some multiple of its arcs, however many classes cross it.
+    """
+    node = arc.near
+    has_others = len(node.arcs) > len(tree.next[node])  # links are nearly all known
+    paths = PATH_WORTH * prefixes * has_others / (1 << shared)
+    luck = min(len(node.arcs) / (node.searches + 0.5), 1)
+    return (LINK_WORTH[shared] + paths) * luck * (LIKELIER if arc.twins else 1)
 
 
-def worth_for_paths(tree: Tree, arc: Arc, prefixes: float) -> float:
-    """Of a stretch that others have searched. Links are nearly all known, so a branch is one of
-    the router's other arcs. Near the end, it may enter the last network by links of its own."""
-    if all(map(tree.has, arc.twins)):
-        return PATH_WORTH * prefixes * (len(arc.near.arcs) > len(tree.next[arc.near]))
-    is_near = (
-        bool(tree.base) or len([*islice(tree.reference_path(arc.far), NEAR_END + 1)]) <= NEAR_END
-    )
-    return PATH_WORTH * prefixes * LIKELIER + STRETCH_WORTH * is_near
+def may_differ(tree: Tree, arc: Arc) -> bool:
+    """Whether a class lacks a side of a known fork near its end, and may have been told from its
+    origin's others by just that. The map lends it that side unless its own flows keep off."""
+    if not tree.is_stranger or all(map(tree.has, arc.twins)):
+        return False
+    return len([*islice(tree.reference_path(arc.far), NEAR_END + 1)]) <= NEAR_END
 
 
 def flows_worth(arcs: list[Arc], worth: float) -> float:

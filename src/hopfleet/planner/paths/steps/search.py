@@ -24,7 +24,6 @@ from hopfleet.planner.paths.tracing.tracer import Tracer
 from hopfleet.planner.paths.tracing.walk import Walk
 from hopfleet.planner.probing import Flow, Unsent
 
-STRETCH = 4  # routers; few diamonds are longer
 SERVED_S = 3.0  # that a search waits for the flows of the router before
 
 
@@ -33,7 +32,7 @@ class _Tally(Aim):
     at: Interface = field(kw_only=True)
     claimed: list[int] = field(default_factory=list)
     resting: list[tuple[Flow, int]] = field(default_factory=list)  # last heard here, at that hop
-    path_worth: float = 0.0
+    worth: float = 0.0
     has_new_arc: bool = False
     is_running: bool = False
     care: float = 1
@@ -41,6 +40,7 @@ class _Tally(Aim):
     passed: int = 0  # flows, whatever they were sent for
     pending: int = 0
     lacks: set[Interface] = field(default_factory=set)  # next hops that it is thought to have
+    sides: set[Arc] = field(default_factory=set)  # that the map would lend it
     lacks_since: int = 0  # so many had passed
 
 
@@ -50,9 +50,9 @@ def _leads_to(near: Node, far: Interface) -> bool:
 
 
 class Search:
-    """A router gets flows for three reasons. An arc needs enough to show all its parallel links,
-    counted over all trees. Where the routers that follow make a stretch that no tree has had, the
-    router may balance in a new way. And the more paths pass it, the more a missed branch costs."""
+    """A router gets flows for two reasons. An arc needs enough to show all its parallel links,
+    counted over all trees. And on the way to a router further on it may balance in a new way, so
+    the first tree that has such a *stretch* searches it. The map lends its branches to the rest."""
 
     def __init__(self, tracer: Tracer, tree: Tree, prefixes: int = 0) -> None:
         self._tracer, self._tree, self._prefixes = tracer, tree, prefixes
@@ -151,7 +151,11 @@ class Search:
             if loose.node in tree.next or tally.hits >= constants.FLOW_TRIES:
                 return
             places = self._places(known_to, tally, tally.wave(wanted))
-            await tracer.tasks.gather(self._send(tally, place) for place in places)
+            flows = await tracer.tasks.gather(self._send(tally, place) for place in places)
+            # An address with several ways in makes no step, however many flows meet it.
+            fars = {k.address for arc in known_to.next.get(loose.node, ()) for k in arc.interfaces}
+            if any(k.responder in fars for flow in flows for k in flow.results.values()):
+                return
 
     def _places(self, tree: Tree, tally: _Tally, flows: int) -> list[Place]:
         drawn = (tree.draw_place(tally.at.node, self._tracer.random) for _ in range(flows))
@@ -168,20 +172,17 @@ class Search:
         arcs = self._tree.next.get(node, ())
         return all(self._tracer.may_search(arc.links[0].far.address) for arc in arcs)
 
-    def _keys(self, arc: Arc) -> tuple[int, int]:
-        """Of the arc with its present links, and of the stretch that it begins."""
-        stretch = [arc.near.key, arc.far.key]
-        own = hash((*stretch, arc.length, len(arc.interfaces)))
-        for _ in range(STRETCH - 2):
-            if arcs := self._tree.next.get(arc.far):
-                arc = arcs[0]
-                stretch.append(arc.far.key)
-        return own, hash(tuple(stretch))
+    def _keys(self, arc: Arc) -> list[int]:
+        """Of the arc with its present links, and of the stretch to each router further on."""
+        near, end = arc.near.key, self._tracer.graph.end.node
+        ahead = islice(self._tree.reference_path(arc.far), len(effort.LINK_WORTH))
+        own = hash((near, arc.far.key, arc.length, len(arc.interfaces)))
+        return [own, *[hash((near, each.far.key)) for each in ahead if each.far is not end]]
 
     def _enrol(self) -> None:
         """Start on the routers that the tree has gained."""
         tree, tallies, judged = self._tree, self._tallies, self._judged
-        searched, end = self._tracer.searched, self._tracer.graph.end.node
+        end = self._tracer.graph.end.node
         tree.refresh()
         fresh, tree.fresh = tree.fresh, []
         if self._revisions != tree.revisions:
@@ -190,7 +191,6 @@ class Search:
                 tally = tallies.pop(node)
                 tallies.setdefault(tally.at.node, tally)
         passing: dict[Node, int] = {}
-        each = self._prefixes / len(self._tracer.graph.vantages)
         wanted: dict[Node, None] = {}
         claimed: list[int] = []
         for arc in fresh:
@@ -200,33 +200,50 @@ class Search:
             node = arc.near
             if arc.far is end or not node.before:
                 continue
-            own, stretch = self._keys(arc)
             if node not in self._revisited and lacking(tree, node):
                 self._revisited.add(node)
-                passers = each * tree.passing(node, passing).bit_count()
+                stretch, passers = hash((*self._keys(arc)[:3],)), self._passing(node, passing)
                 self._group.start(self._revisit(arc.links[0].near, stretch, passers))
-            is_new = own not in searched and arc.flows < stopping_point(len(arc.interfaces))
-            if not (is_new or tree.is_particular(node) or self._has_room(node)):
-                continue  # many trees pass here, and none should wait for it
-            worth = 0.0
-            if len(node.arcs) > 1:
-                worth = effort.worth_for_paths(
-                    tree, arc, each * tree.passing(node, passing).bit_count()
-                )
-            is_first = is_new or (stretch not in searched and self._flows(node, effort.CARE) >= 1)
-            if is_first or effort.flows_worth([arc], worth):
-                tally = tallies[node] = tallies.get(node) or self._tally(arc.links[0].near)
-                node.searches += is_first and not tally.claimed
-                tally.has_new_arc |= is_new
-                tally.path_worth = max(tally.path_worth, worth)
-                keys = [key for key in (own, stretch) if is_first and key not in searched]
-                tally.claimed += keys
+            if keys := self._claim(arc, passing):
                 claimed += keys
-                searched.update(keys)
+                wanted[node] = None
+            if effort.may_differ(tree, arc) and self._has_room(node):
+                tally = tallies[node] = tallies.get(node) or self._tally(arc.links[0].near)
+                tally.sides |= arc.twins
                 wanted[node] = None
         self._tracer.begin_searches(claimed)
         for node in wanted:
             self._start(tallies[node], is_served=True)
+
+    def _passing(self, node: Node, known: dict[Node, int]) -> float:
+        """The paths that pass a router, in prefixes from all vantages."""
+        vantages = self._tree.passing(node, known).bit_count()
+        return self._prefixes * vantages / len(self._tracer.graph.vantages)
+
+    def _claim(self, arc: Arc, passing: dict[Node, int]) -> list[int]:
+        """The keys that this tree takes on, if the fleet has yet to search here."""
+        tree, node, searched = self._tree, arc.near, self._tracer.searched
+        own, *stretches = self._keys(arc)
+        is_new = own not in searched and arc.flows < stopping_point(len(arc.interfaces))
+        shared = next((n for n, key in enumerate(stretches) if key not in searched), None)
+        worth, keys = 0.0, []
+        # Many trees pass a hub, and none should wait for it.
+        if shared is not None and (is_new or tree.is_particular(node) or self._has_room(node)):
+            while (turn := hash((node.key, node.searches))) in searched:  # all shards' count
+                node.searches += 1
+            passers = self._passing(node, passing) if len(node.arcs) > 1 else 0
+            worth = effort.worth(tree, arc, shared, passers)
+            if effort.flows_worth([arc], worth):
+                keys = stretches if worth >= 2**effort.THOROUGH else stretches[: shared + 1]
+                keys += [turn] * (node not in self._tallies)
+        if not (keys := [key for key in keys if key not in searched] + [own] * is_new):
+            return []
+        tally = self._tallies[node] = self._tallies.get(node) or self._tally(arc.links[0].near)
+        tally.has_new_arc |= is_new
+        tally.worth = max(tally.worth, worth)
+        tally.claimed += keys
+        searched.update(keys)
+        return keys
 
     async def _revisit(self, at: Interface, stretch: int, prefixes: float) -> None:
         await find_branches(self._tracer, self._tree, at, stretch, prefixes)
@@ -259,19 +276,16 @@ class Search:
             return 0
         spent = 0 if at_any_cost else tally.missed + tally.waste
         thrift = 1 / (1 + spent / (tally.hits + tally.care))
-        lacking = max(
-            effort.flows_worth(arcs, tally.path_worth * thrift),
-            self._flows(node, tally.care * thrift, is_new=tally.has_new_arc)
-            if tally.claimed
-            else 0,
-        )
-        lacking -= tally.passed
+        toll = max([self._toll(each) for arc in arcs for each in arc.between], default=1)
+        lacking = effort.flows_worth(arcs, tally.worth * thrift / toll**2) - tally.passed
         if tally.has_new_arc and tally.passed < 2 * stopping_point(width(arcs)):
             for bundle in bundles(arcs):
                 links, flows = width(bundle), sum([arc.flows for arc in bundle])
                 lacking = max(lacking, (flows_due(bundle) - flows) * width(arcs) / links)
                 if flows < stopping_point(links) / 2:
                     tally.promise = max(tally.promise, (3 * links - 1) * tally.care)
+        if not all(map(self._tree.has, tally.sides)):
+            lacking = max(lacking, stopping_point(width(arcs)) - tally.passed)
         if not all(_leads_to(node, far) for far in tally.lacks):
             # The more it lacks, the sooner one shows. So the flows for one are enough for many.
             due = tally.lacks_since + flows_needed(width(arcs) + 1, effort.MISS / tally.care)
@@ -293,7 +307,7 @@ class Search:
         fars = {(far, arc.between) for arc in arcs for far in arc.interfaces}
         return len(fars) > constants.MOST_NEXT_HOPS
 
-    async def _send(self, aimed: _Tally, place: Place) -> None:
+    async def _send(self, aimed: _Tally, place: Place) -> Flow:
         """A new flow."""
         tracer, (vantage, hop) = self._tracer, place
         # Some go to the target's own address, which may be routed unlike the rest of its prefix.
@@ -312,7 +326,8 @@ class Search:
             await self._explain(flow)
         met = filter(None, map(router_of, flow.results.values()))
         if aimed.care > 1 and not all(map(tracer.may_search, met)):
-            aimed.care, aimed.promise, aimed.path_worth = 1, 1, 0
+            aimed.care = aimed.promise = 1
+        return flow
 
     async def _explain(self, flow: Flow) -> None:
         """A flow that meets the tree at a distance that no branch has shows another branch, or
@@ -341,12 +356,6 @@ class Search:
         if address is None or prober.learned_rate(address) is None:
             return 1
         return 1 + constants.HEAT_PRICE * prober.heat(address) ** 2
-
-    def _flows(self, node: Node, care: float, *, is_new: bool = False) -> float:
-        arcs = self._tree.next[node]
-        toll = max([self._toll(each) for arc in arcs for each in arc.between], default=1)
-        worth = effort.worth_for_links(self._tree, node, self._tracer.shards, is_new=is_new)
-        return effort.flows_worth(arcs, worth * care / toll**2)
 
     async def _follow(self, first: _Tally, flow: Flow, hop: int) -> set[Node]:
         """For as many hops as have a use for it. Returns the routers passed."""
@@ -398,6 +407,6 @@ class Search:
         """The keys of what it has searched."""
         tree, keys = self._tree, tally.claimed[:]
         for arc in tree.next.get(tally.at.node, ()):
-            if tree.is_measured(arc):
+            if tree.is_measured(arc) and tally.passed >= effort.THOROUGH:
                 keys += self._keys(arc)[not tally.has_new_arc :]
         return keys
