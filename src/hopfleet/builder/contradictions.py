@@ -15,6 +15,7 @@ from hopfleet.builder.verifier import refuted_replies
 from hopfleet.core.arrays import (
     NONE,
     Array,
+    among,
     distinct,
     find,
     gather,
@@ -104,13 +105,13 @@ class Contradictions:
         is_beyond &= ~is_loop | (flows.past >= SHORTEST_TURN) | flows.have_switched()
         is_beyond &= is_own | ~loops_there  # it loops for some others
         is_beyond &= ~wavers & (find(known, beside) == NONE)
-        is_beyond &= ~np.isin(key, _brief(key[is_beyond], flows.time[is_beyond], key[goes_round]))
+        is_beyond &= ~among(key, _brief(key[is_beyond], flows.time[is_beyond], key[goes_round]))
         is_silent = (outcome == Outcome.UNANSWERED) & np.isin(prefix, prefix[is_beyond])
         is_silent &= ~np.isin(flow, flow[is_beyond])
         others = np.flatnonzero(is_beyond & ~is_own)
         place = ix.pair_key(prefix, flows.past & 0xFF)
         branches = key[_on_branches(place, flows.time, others, is_silent)]
-        is_beyond &= is_own | ~np.isin(key, branches)
+        is_beyond &= is_own | ~among(key, branches)
         if len(rows := np.flatnonzero(is_beyond)):
             # Any flow may have shown that a passing loop's router lies nearer than the last hop.
             nearest = self._nearest(whole, hops["responder"].take(rows), vantage[rows])
@@ -143,9 +144,9 @@ class Contradictions:
         prefix, address = ix.high(beyond), ix.low(beyond)
         known = ix.pair_key(router[ix.high(known)], router[ix.low(known)])
         last, other = router[self._last_ids[prefix]], router[address]
-        counts = (other != last) & ~np.isin(ix.pair_key(last, other), known)
+        counts = (other != last) & ~among(ix.pair_key(last, other), known)
         # One that leads nowhere, and came only later, is the end of a way that has got shorter.
-        counts &= np.isin(last, router[links.near]) | np.isin(beyond, np.concatenate(self._passed))
+        counts &= np.isin(last, router[links.near]) | among(beyond, np.concatenate(self._passed))
         rival = np.full(len(self._targets), NONE, np.int32)
         rival[prefix[counts]] = address[counts]
         is_refuted = rival != NONE
@@ -174,7 +175,7 @@ class _Flows:
         self._are_quick = np.diff(time[rows])[differs] < QUICK_S
 
     def have_switched(self) -> Array:
-        return np.isin(self._probe, self._probe[self._switches])
+        return among(self._probe, self._probe[self._switches])
 
     def waver(self) -> Array:
         """Whether it has taken several ways to its last hop, or passes a per-packet balancer."""

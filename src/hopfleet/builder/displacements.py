@@ -8,8 +8,8 @@ import pyarrow.compute as pc
 
 from hopfleet.builder.branching.steps import tree_ranges
 from hopfleet.core.arrays import (
-    NONE,
     Array,
+    among,
     distinct,
     find,
     hashed,
@@ -28,10 +28,9 @@ def changed_answers(hops: pa.Table, heard: Answers) -> Array:
     """The keys (address, other address) that answered one probe, which a check has repeated."""
     probe = hashed(heard.flow, heard.hop)
     repeated = distinct(probe[to_numpy(pc.equal(hops["step"], RECHECK).fill_null(False))])
-    number = find(repeated, probe)
-    _, *changes = neighbours(
-        distinct(ix.pair_key(number, heard.responder)[(number != NONE) & (heard.responder >= 0)])
-    )
+    rows = np.flatnonzero(among(probe, repeated) & (heard.responder >= 0))
+    number = find(repeated, probe[rows])
+    _, *changes = neighbours(distinct(ix.pair_key(number, heard.responder[rows])))
     return distinct(ix.pair_key(*changes))
 
 

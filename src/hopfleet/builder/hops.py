@@ -16,6 +16,7 @@ from hopfleet.builder.verifier import Turns, refuted_replies
 from hopfleet.core.arrays import (
     NONE,
     Array,
+    among,
     distinct,
     find,
     hashed,
@@ -263,7 +264,7 @@ def _moved_repeats(hops: pa.Table, heard: Answers, is_old: Array) -> Array:
         for each in (responder != NONE, responder == responder[starts].repeat(counts))
     )
     late, moved = rows[is_late], rows[starts[is_heard & ~is_same]]
-    return np.compress(np.isin(heard.flow[late], heard.flow[moved]), late)
+    return np.compress(among(heard.flow[late], heard.flow[moved]), late)
 
 
 def _write_part(
@@ -336,7 +337,7 @@ def _write_part(
     sightings, habits = sight(heard.take(counts))
     proofs = [proved(sightings)]
     if len(old := np.flatnonzero(is_old & (purpose != Purpose.SAMPLE))):
-        across = np.isin(heard.flow, heard.flow[old]) & (purpose != Purpose.SAMPLE)
+        across = among(heard.flow, heard.flow[old]) & (purpose != Purpose.SAMPLE)
         earlier = merge([sight(heard.take(rows))[0] for rows in (old, across)])
         proofs.append(proved(earlier))
         # The doubts that an outage has raised outlast a repair, and so must the answers to them.
@@ -367,7 +368,7 @@ def _write_part(
         overshoots=distinct(key[mapped & (heard.responder == NO_HOP)]),
         arrivals=distinct(ix.pair_key(prefix[arrived], vantage[arrived])),
         sightings=sightings,
-        proofs=np.setdiff1d(np.concatenate(proofs), turned),
+        proofs=np.compress(~among(known := np.concatenate(proofs), turned), known),
         habits=habits,
         changes=changed_answers(table, heard),
         sample=sample.filter(pc.invert(pc.is_in(sample["step"], pa.array([RECHECK])))),

@@ -17,11 +17,13 @@ from hopfleet.builder.compact import AddressBook
 from hopfleet.core.arrays import (
     NONE,
     Array,
+    among,
     distinct,
     find,
     hashed,
     in_threads,
     run_starts,
+    search,
     to_numpy,
 )
 from hopfleet.core.job import Job
@@ -82,7 +84,7 @@ class Requests:
         vantage, time = (to_numpy(hops[name]) for name in ("vantage", "time"))
         self._is_timed &= bool(np.isfinite(time[heard]).all())
         flows, time = hashed(flow_hashes(hops), vantage), np.nan_to_num(time)
-        near = heard[np.isin(flows[heard], flows[silent])]
+        near = heard[among(flows[heard], flows[silent])]
         twin = _twins(near, silent, lambda rows: hashed(flows[rows], hop[rows]), time)
         expired = heard[outcome[heard] == Outcome.TIME_EXCEEDED]
         twin[self._are_beyond(hops, sender, expired, twin)] = NONE
@@ -117,7 +119,7 @@ class Requests:
         seen = distinct(keys(expired[np.isin(sender[expired], sender[twins])]))
         own = keys(twins)
         is_beyond = seen.searchsorted(own >> 8 << 8) < seen.searchsorted(own)
-        return np.asarray(is_beyond & np.isin(twins, expired))
+        return np.asarray(is_beyond & among(twins, expired))
 
     def _routers_misses(self, router: Array, is_router: Array) -> Array:
         """Without those of a vantage that loses far more than the others, unless routers' limits
@@ -179,9 +181,10 @@ def _twins(answers: Array, silent: Array, place: Callable[[Array], Array], time:
 
     if not len(answers):
         return np.full(len(silent), NONE)
-    answers = answers[keys(answers).argsort()]
     known, wanted = keys(answers), keys(silent)
-    after = np.minimum(known.searchsorted(wanted), len(known) - 1)
+    order = known.argsort()
+    answers, known = answers[order], known[order]
+    after = np.minimum(search(known, wanted), len(known) - 1)
     before = np.maximum(after - 1, 0)
     twin = answers[
         np.where(abs(known[after] - wanted) < abs(known[before] - wanted), after, before)

@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from hopfleet.builder.spines import with_onward
-from hopfleet.core.arrays import NONE, Array, distinct, find, hashed, octets
+from hopfleet.core.arrays import NONE, Array, among, distinct, find, hashed, octets
 from hopfleet.core.findings import Ending
 from hopfleet.core.probes import Outcome
 from hopfleet.mapfile import index as ix
@@ -64,7 +64,7 @@ def _are_passed(index: ix.Index, ends: Array) -> Array:
     odd = ends[~_are_last_hops(index, ix.low(ends))]
     met = replies.sent_by(ix.low(odd))
     met = met[replies.outcome(met) == Outcome.TIME_EXCEEDED]
-    met = met[np.isin(ix.pair_key(tree[ix.high(replies.key[met])], replies.address[met]), odd)]
+    met = met[among(ix.pair_key(tree[ix.high(replies.key[met])], replies.address[met]), odd)]
     # A member that loops, or lies further on, passes the last hop by any of its addresses.
     member, last_hop = ix.high(replies.key[met]), index.prefixes.last_hop
     is_alike = (last_hop[member] != NONE) & (last_hop[member] == last_hop[tree[member]])
@@ -74,9 +74,9 @@ def _are_passed(index: ix.Index, ends: Array) -> Array:
     met, after = met[owners[is_one_flow]], after[is_one_flow]
     near, far = replies.address[met], replies.address[after]
     steady = links.were_travelled() | (links.doubt == ix.UNCONFIRMED)  # no walk came to prove it
-    goes_on = np.isin(ix.pair_key(near, far), ix.pair_key(links.near[steady], links.far[steady]))
+    goes_on = among(ix.pair_key(near, far), ix.pair_key(links.near[steady], links.far[steady]))
     goes_on &= router[near] != router[far]
-    return np.isin(ends, ix.pair_key(tree[ix.high(replies.key[met])], near)[goes_on])
+    return among(ends, ix.pair_key(tree[ix.high(replies.key[met])], near)[goes_on])
 
 
 def _are_last_hops(index: ix.Index, addresses: Array) -> Array:

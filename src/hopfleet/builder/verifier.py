@@ -11,6 +11,7 @@ from hopfleet.core.arrays import (
     NONE,
     Array,
     among,
+    distinct,
     find,
     hashed,
     last_rows,
@@ -86,6 +87,9 @@ def _comebacks(heard: Answers) -> Array:
     It has not, where it answered for routers that forward expired packets."""
     rows = np.flatnonzero((heard.responder >= 0) & ~heard.expired)
     meeting = hashed(heard.flow[rows], heard.responder[rows])
+    at_hops = distinct(meeting >> np.uint64(8) << np.uint64(8) | heard.hop[rows]) >> np.uint64(8)
+    is_apart = among(meeting >> np.uint64(8), at_hops[1:][at_hops[1:] == at_hops[:-1]])
+    rows, meeting = rows[is_apart], meeting[is_apart]  # the others need no sorting by time
     order = np.lexsort((heard.id[rows], meeting))
     rows, starts = rows[order], run_starts(meeting[order])
     # Each meeting's hops lie below all those before, so that one running minimum serves them all.

@@ -12,6 +12,7 @@ from hopfleet.core.addresses import share_a_link
 from hopfleet.core.arrays import (
     NONE,
     Array,
+    among,
     components,
     distinct,
     find,
@@ -133,6 +134,8 @@ def _may_be_exchange(index: ix.Index, near: Array, far: Array) -> Array:
 def egresses(index: ix.Index) -> Array:
     """The addresses that were followed by the other end of their own link."""
     links = index.links.take((index.links.doubt == 0) & (index.links.gap == 0))
+    networks = octets(np.asarray(index.addresses.address)).view(np.uint64)[:, 0]
+    links = links.take(networks[links.near] == networks[links.far])  # which spares most calls
     ends = (packed(index.addresses.address[each]) for each in (links.near, links.far))
     return np.compress(np.fromiter(map(share_a_link, *ends), bool, len(links.near)), links.near)
 
@@ -205,7 +208,7 @@ def _reply_sources(
     is_busy &= viewers > 0
     is_end = np.bincount(near, minlength=len(router)) == 0  # and so has no way out to share
     # A doubted link may pass over a router, so it counts only where no proven one leads.
-    is_known = np.isin(way_in, ix.pair_key(far, router[near])) | ~np.isin(ix.high(way_in), far)
+    is_known = among(way_in, ix.pair_key(far, router[near])) | ~np.isin(ix.high(way_in), far)
     rivals = _in_one_tree(index, way_in[is_known], is_end, is_busy, identity)
     pairs = distinct(np.append(pairs, rivals))
     a, b = ix.high(pairs), ix.low(pairs)
@@ -284,12 +287,12 @@ def _behind_one_router(keys: Array, way_in: Array, identity: Array) -> tuple[Arr
 def heard_for(index: ix.Index, chosen: Array) -> Array:
     """The sorted keys (tree, address that answered toward it), for the chosen addresses."""
 
-    def among(some: ix.Replies) -> Array:
+    def trees_of(some: ix.Replies) -> Array:
         rows = np.flatnonzero(chosen[some.address])
         trees = index.prefixes.tree[ix.high(some.key[rows])]
         return np.compress(trees != NONE, ix.pair_key(trees, some.address[rows]))
 
-    return index.replies.keys_of(among)
+    return index.replies.keys_of(trees_of)
 
 
 def _in_common(keys: Array, a: Array, b: Array) -> Array:
