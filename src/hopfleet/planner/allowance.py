@@ -54,7 +54,8 @@ class RouterCredit:
         self._credits_s: dict[Address, tuple[float, float]] = {}  # and the load until a recount
 
     def heat(self, router: Address) -> float:
-        """`SHARE` when its credit is spent, and 1 at most. Any of its addresses names it."""
+        """`SHARE` when its credit is spent, and from there on to 1 as it nears the hottest router.
+        Any of its addresses names it."""
         heat = self._prober.heat(router)
         if not (heat and (at := self._graph.interfaces.get(router))):
             return heat
@@ -68,7 +69,7 @@ class RouterCredit:
                 links = len(fars) + sum([len(node.interfaces) for node in nodes])
                 credit_s = max(LINK_S * links, LEAST_LOAD_S)
             self._credits_s[at.identity] = credit_s, RECOUNT * load_s
-        return max(heat, min(SHARE * load_s / credit_s, 1))
+        return max(heat, min(SHARE * load_s / credit_s, SHARE + (1 - SHARE) * heat))
 
     def has_room(self, router: Address, least_s: float = LEAST_LOAD_S) -> bool:
         """Whether it may be asked an optional probe."""
