@@ -56,6 +56,9 @@ Each entry gives a problem, the options that were tried, and their figures at th
 - [Silent hops that are not there](paths/silent-hops.md)
 - [A silence stands where the vantage's own results place it](paths/placing-silences.md)
 - [Optional work gets an allowance](paths/allowances.md)
+- [A router's credit follows its links](paths/router-credit.md)
+- [Which inferred steps are worth a check](paths/checking-steps.md)
+- [An address for each walk](paths/walks-addresses.md)
 - [One test for every link that a path borrows](paths/borrowed-links.md)
 - [Why walks load the hubs](paths/walks-at-hubs.md)
 - [What each of the planner's small steps buys](paths/steps-switched-off.md)

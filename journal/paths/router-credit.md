@@ -16,7 +16,17 @@ A router that over 16 of a shard's classes cross has 2 s of replies for each lin
 Required probes count too, so the largest origins, which go first, get most of the optional ones.
 An origin's own routers keep the old rule: their load grows with its prefixes, and not with classes.
 
-Past its credit a router's price goes on rising toward the hottest's. At first it was capped at twice the credit, which made the hottest hub no dearer than the sixtieth.
+## Walks keep the old price
+
+At first the credit set every price. That was a wrong guess: all of the core is past its credit, so its prices came out alike, and walks could no longer tell a hub from its cooler neighbour.
+These are from the slice of [checking steps](checking-steps.md), one run each.
+
+| the walks' price | at the busiest hub | spanning's replies at a hub | right reference paths |
+|---|--:|--:|--:|
+| by the hottest router, which is a last hop | 5.8 | 17,000 | 99.41% |
+| by the credit, in that round | 16 | 17,900 | 98.67% |
+| by the hottest router, which is that hub | 31 | 8,400 | 98.43% |
+| the same, with a `HEAT_PRICE` of 8 | 9 | 13,700 | 99.31% |
 
 ## Figures
 

@@ -45,7 +45,7 @@ async def check_steps(tracer: Tracer, tree: Tree, prefixes: int = 1) -> None:
             if tree.last and any(k.arc is arc for k in tree.last.links.get(near, ())):
                 doubt *= 1 - tree.last.trust
             worth = doubt * path_worth * tree.passing(near, known).bit_count()
-            if worth > arc.far.search_price or (
+            if worth > min(arc.far.price, arc.far.search_price) or (
                 _is_suspect(tree, arc, avoided) and not tracer.is_hot(arc.links[0].far)
             ):
                 tracer.checked[near] += 1

@@ -188,13 +188,15 @@ class Tracer:
 
     def price(self, node: Node) -> float:
         if node.interfaces:
-            heat = self.credit.heat(address := node.interfaces[0].address)
+            heat = self.prober.heat(address := node.interfaces[0].address)
             node.price = 1 + constants.HEAT_PRICE * heat * heat
+            # Walks must ask some router of the core, so only optional probes mind its credit.
+            heat = self.credit.heat(address)
             # A small round has a hottest router too, which holds it up only on a tight budget.
             if self._rate >= USUAL_RATE:
                 heat = min(heat, self.prober.load_s(address) / LEAST_SEARCH_LOAD_S)
             node.search_price = 1 + constants.HEAT_PRICE * heat * heat
-            if node.price > 1.2:
+            if max(node.price, node.search_price) > 1.2:
                 self._dear.add(node)
         return node.price
 

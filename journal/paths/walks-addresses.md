@@ -1,0 +1,27 @@
+# An address for each walk
+
+## The problem
+
+A last hop may hold probes while it looks for their target, and then refuse them all at once. So only three probes that may get that far are unanswered at one address.
+Every vantage's walk of a tree went to the target's own address, and few of a walk's probes are sure of their router. So 600 vantages took turns, three at a time, and each silence held its turn for 3.3 s.
+
+With 80 vantages, that queue was the largest of all (`bench.anatomy hubs`). Rounds of 400,000 prefixes and 600 agents had finished no tree after 17 minutes.
+
+## Options
+
+| option | why, or why not |
+|---|---|
+| let probes pass that are far short of their path's forecast end | a guess, and a wrong one overruns the last hop |
+| **an address in the prefix for each vantage** | searches and grafts already do so, and no rule of the budget changes |
+
+A filter may pass only the target. So the first walk, and three more, keep that address, and any other walk that would give the tree a new end is made again with it.
+The address follows from the vantage and the target, so two rounds' flows still compare. A target that is given as one address has no others, and its walks still take turns.
+
+## Figures
+
+With 400 vantages and 89 trees, in virtual time, all were spanned 75 s into the round. Real rounds of 400,000 prefixes had sent 1.9M spanning probes after 862 s before, and 2.0M after 333 s.
+The census and the calendar changed between those two, so this change's part is not known.
+
+## Tried
+
+On `small` 12 a tree takes 20 s in the median, nearly all of it in the first walk, which waits behind the census. Starting all other walks after that one, with 512 at once in a shard, gave 19 s.
