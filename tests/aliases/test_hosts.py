@@ -8,8 +8,6 @@ import pytest
 from hopfleet.aliases.hosts import (
     BUSY_REPLIES,
     EXPLORED_REPLIES,
-    FEW_ADDRESSES,
-    LOOKS_PER_CALL,
     Hosts,
     Standing,
 )
@@ -338,14 +336,12 @@ def test_two_halves_with_aliases_of_their_own_share_while_no_step_has_shown():
     assert sketch.share(halves[0][0], halves[1][0])
 
 
-@pytest.mark.parametrize(("others", "is_hosted"), [(0, True), (FEW_ADDRESSES, False)])
-def test_among_many_addresses_equal_echoes_alone_make_a_vicinity_and_no_host(others, is_hosted):
+@pytest.mark.parametrize("is_small", [True, False])
+def test_in_a_large_network_equal_echoes_alone_make_a_vicinity_and_no_host(monkeypatch, is_small):
+    monkeypatch.setattr("hopfleet.aliases.hosts.FEW_ADDRESSES", 3 if is_small else 2)
     sketch, one, other = Sketch(), end("a", 0, 1), end("b", 0, 1)
-    sketch.hear(*(b"\x30" + n.to_bytes(15) for n in range(others)), vantages=[6], replies=1)
     for vantage, address in enumerate([one, other]):
         sketch.hear(address, vantages=[vantage])
         sketch.echo(address)
-    for _ in range(others // LOOKS_PER_CALL):
-        sketch._search.look(1)
-    assert sketch.share(one, other) == is_hosted
+    assert sketch.share(one, other) == is_small
     assert sketch.located[one].vicinity == sketch.located[other].vicinity
