@@ -461,3 +461,13 @@ def test_the_next_hops_of_one_flow_do_not_leave_together_even_in_a_fast_stream()
     counter = Counter(ONLY_HUB)
     counter.book((n, 0, 10 + n, 0, 0, 0.0, 0.0, (), ()) for n in range(9))
     assert len(counter.slots) == 9 and most_excess(list(counter.slots.values()), 100) == 0
+
+
+def test_claims_that_waited_for_a_blocks_newcomers_go_on_once_those_are_located():
+    counter = Counter(ONLY_HUB)
+    counter.calendar.credit({b"\x30" + n.to_bytes(5) + bytes(10): 1 for n in range(20_000)})
+    counter.book(claim(n, [], like=b"%d" % (n % 50)) for n in range(3_000))
+    counter.run(3, lambda n: address(100 + n), lag_s=0.3)
+    assert len(counter.slots) < 200
+    counter.run(25, lambda n: address(100 + n) if counter.slots[n] < 3 else None, lag_s=0.3)
+    assert len(counter.slots) == 3_000

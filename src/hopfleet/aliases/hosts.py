@@ -238,6 +238,10 @@ class Hosts:
             return ()
         names = dict.fromkeys(identities.name_of(self._addresses[each]) for each in there)
         alike = (each for each in names if identities.are_alike(identity, each))
+        if position.is_echoed:
+            alike = (
+                it for it in alike if self._is_telling(it) or identities.are_close(identity, it)
+            )
         return tuple(each for each in alike if not identities.are_apart(identity, each))
 
     def _may_balance_by_source(self, *identities: Address) -> bool:
@@ -274,9 +278,8 @@ class Hosts:
             if not beside.isdisjoint(self._columns_of(other)):
                 continue
             agreed, common = positions.compare(position, self._columns_of(other))
-            is_telling = not position.is_echoed or len(self._addresses) < FEW_ADDRESSES
             if 2 * agreed >= common and (
-                (agreed >= self._sure and (is_telling or other in self._tight))
+                (agreed >= self._sure and (not position.is_echoed or self._is_telling(other)))
                 or not beside.isdisjoint(self._steps.beside(self._columns_of(other)))
                 or identities.are_close(identity, other)
             ):
@@ -288,6 +291,10 @@ class Hosts:
             theirs = self._columns_of(other)
             if not (positions.of(theirs).is_echoed or positions.share_a_vantage(columns, theirs)):
                 yield other, False
+
+    def _is_telling(self, other: Address) -> bool:
+        """Whether to heed Echoes like its own, with nothing else in common."""
+        return len(self._addresses) < FEW_ADDRESSES or other in self._tight
 
     def _converging(self, columns: list[int]) -> list[int]:
         """Addresses that lead to its next routers by any link, the busiest first."""

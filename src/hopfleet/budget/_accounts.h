@@ -59,7 +59,7 @@ typedef struct {
     double slot_s, allowance_s, theta, growth, copies;
     float foreseen, came_true; /* the chances of the latest doubtful probes, and their replies */
     char limited, frail, is_placed, is_shadow, is_trial; /* of a router, like all that follows */
-    char is_unsettled, is_adrift;
+    char is_unsettled, is_adrift, is_block;
     unsigned char nearest;                     /* the lowest hop limit that has expired there */
     PyObject *family, *block, *vicinity;
     Interface *head;

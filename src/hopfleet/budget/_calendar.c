@@ -448,7 +448,7 @@ TYPE(Account, account_free, account_methods, NUMBER(Timeline, opens_at), NUMBER(
      NUMBER(Account, queued), NUMBER(Account, review_replies), NUMBER(Account, review_load),
      OBJECT(Account, interface), OBJECT(Account, family), OBJECT(Account, block), FLAG(Account, limited),
      FLAG(Account, frail), FLAG(Account, is_trial), OBJECT(Account, head), OBJECT(Account, vicinity),
-     FLAG(Account, is_unsettled), FLAG(Account, is_adrift),
+     FLAG(Account, is_unsettled), FLAG(Account, is_adrift), FLAG(Account, is_block),
      FLAG(Account, is_placed), FLAG(Account, is_shadow));
 TYPE(Stream, timeline_free, NULL, NUMBER(Timeline, taken_s),
      {"waiting", T_INT, offsetof(Timeline, waiting), READONLY},

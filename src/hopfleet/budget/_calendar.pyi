@@ -43,6 +43,7 @@ class Account:
     head: Interface  # of that family or block, where its unforeseen replies count. Likewise.
     is_unsettled: bool  # it may be a piece that nothing ties, and so pays at `Scheduler.hops`
     is_adrift: bool  # and so may those at any other hop limit
+    is_block: bool  # it stands for the newcomers of an address block, who soon leave it
     frail: bool  # it has no room for surprises, so streams name it from its first reply on
     is_placed: bool  # the inventory says where it lies, and it has not answered elsewhere
     limited: bool  # it has `Scheduler.gates`, and its answers go to `Scheduler.watched`

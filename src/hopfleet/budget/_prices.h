@@ -6,6 +6,7 @@
 #define ANY_HOP 0
 #define HOP_RESULTS 1500 /* after so many, a hop limit's rate grows with them */
 #define DIVERTED_S 8.0 /* for which a claim may wait on that ground */
+#define LOCATING_S 4.0 /* in which half of a block's newcomers get accounts of their own */
 #define YOUNG_REPLIES 1000
 #define SHADOW_PART 0.85 /* of a router's slots, since no reply tells when probes get there */
 #define TRIAL_PART 0.4   /* so that several fit beside a router's own probes */
@@ -113,7 +114,8 @@ static int price(Scheduler *sched, const Claim *claim, double now, Entries *entr
     }
     if (claim->awaited.interface) {
         Entry *entry = entry_of(entries, claim->awaited.interface->router);
-        entry->chance = larger(entry->chance, claim->awaited.chance);
+        double kept = entry->account->is_block ? exp2f((claim->order - now) / LOCATING_S) : 1;
+        entry->chance = larger(entry->chance, smaller(kept, 1) * claim->awaited.chance);
     }
     for (int i = 0, routers = entries->count; i < routers; i++) {
         Entry *entry = &entries->at[i];

@@ -550,6 +550,7 @@ class Routers(dict[Address, Interface]):
     def _newcomers(self, block: bytes) -> Interface:
         if block not in self._blocks:
             self._blocks[block] = self._stand_in(block)
+            self._blocks[block].router.is_block = True
         shares = BESIDE_PART * max(self._block_sizes[block] / BLOCK_ADDRESSES, 1)
         self._blocks[block].router.slot_s = self.usual.slot_s / shares
         return self._blocks[block]

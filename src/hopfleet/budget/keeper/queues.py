@@ -3,7 +3,6 @@
 from hopfleet.budget._calendar import Account, Stream
 from hopfleet.budget.calendar import AliasGate, HopLimit
 from hopfleet.budget.routers import Family, Router, Vicinity
-from hopfleet.core.addresses import BLOCK_BYTES
 
 _STREAMS = "like", "guess", "origin", "place", "step", "fleet"  # by level
 _KINDS = {Family: "family", Vicinity: "vicinity", HopLimit: "hop_limit", AliasGate: "alias_gate"}
@@ -16,7 +15,7 @@ def kind_of(account: Account | Stream) -> str:
         return _KINDS.get(type(account), "limit")
     if account.is_shadow:
         return "trial" if account.is_trial else "shadow"
-    if len(account.identity) == BLOCK_BYTES:
+    if account.is_block:
         return "newcomers"
     if account.slot_s > account.pace.slot_s:
         return "limit"
