@@ -18,6 +18,7 @@ from hopfleet.core.arrays import (
     find,
     first_rows,
     hashed,
+    in_threads,
     neighbours,
     octets,
     packed,
@@ -29,6 +30,7 @@ from hopfleet.mapfile import index as ix
 from hopfleet.mapfile.arcs import rows_under
 
 MOST_COMPARED = 4  # of the others before the same address; the rest follow from those
+PAIRS_PER_TASK = 5_000  # of addresses, each with up to a key for every vantage
 LEAST_OVERLAP = 3  # vantages that would have seen both addresses, were they not reply sources
 LEAST_VIEWERS = 4  # of two reply sources together; in a smaller fleet all, with that many flows
 LEAST_REPLIES = 12  # to each viewer, of which a balancer would have drawn some from the other
@@ -145,6 +147,8 @@ def _sole_ties(near: Array, far: Array, count: int) -> Array:
     own. So does an exchange's LAN, where no alias probe has told its members apart."""
     before = distinct(ix.pair_key(far, near))
     a, b = (ix.low(before[each]) for each in pairs_in_runs(ix.high(before), MOST_COMPARED))
+    pairs = distinct(ix.pair_key(a, b))  # those that share many addresses are compared once
+    a, b = ix.high(pairs), ix.low(pairs)
     is_firm = _in_common(distinct(ix.pair_key(near, far)), a, b) > 1
     group = components(count, a[is_firm], b[is_firm])
     ties = distinct(ix.pair_key(far, group[near])[np.bincount(group)[group[near]] >= LEAST_ALIASES])
@@ -297,9 +301,16 @@ def heard_for(index: ix.Index, chosen: Array) -> Array:
 
 def _in_common(keys: Array, a: Array, b: Array) -> Array:
     """How many low halves of the sorted pair keys each two high halves share."""
-    owners, rows = rows_under(keys, a)
-    shared = find(keys, ix.pair_key(b[owners], ix.low(keys[rows]))) != NONE
-    return np.bincount(owners[shared], minlength=len(a))
+
+    def count(some: slice) -> Array:
+        owners, rows = rows_under(keys, a[some])
+        shared = find(keys, ix.pair_key(b[some][owners], ix.low(keys[rows]))) != NONE
+        return np.bincount(owners[shared], minlength=len(a[some]))
+
+    if len(a) <= PAIRS_PER_TASK:
+        return count(slice(None))
+    parts = (slice(n, n + PAIRS_PER_TASK) for n in range(0, len(a), PAIRS_PER_TASK))
+    return np.concatenate(list(in_threads(count, parts)))
 
 
 def varies(node: Array, views: Array) -> Array:
