@@ -245,7 +245,8 @@ class Cohorts:
         if (key := (cohort, view, guess, is_spared)) not in self._known:
             hop = min(guess[1] + 1 if other else view.first_hop, constants.LONGEST_PATH)
             likely = [(guess[0] or address, 1.0)] if trace.refusal else None
-            descent = Descent(view, "second", self._take_second, {hop: likely}, guess, twin=address)
+            kind = "refused" if likely else "second"  # or silent ones would be booked like those
+            descent = Descent(view, kind, self._take_second, {hop: likely}, guess, twin=address)
             descent.wait_s = constants.DISCOVERY_S * trace.is_late()
             descent.look = constants.LONG_LOOK if cohort.is_beaten else 1
             descent.comes_down = not (is_spared and other) or bool(trace.refusal)
