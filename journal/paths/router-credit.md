@@ -27,6 +27,11 @@ These are from the slice of [checking steps](checking-steps.md), one run each.
 | by the credit, in that round | 16 | 17,900 | 98.67% |
 | by the hottest router, which is that hub | 31 | 8,400 | 98.43% |
 | the same, with a `HEAT_PRICE` of 8 | 9 | 13,700 | 99.31% |
+| the same, by the fourth power of heat | 31 | 9,100 | 99.12% |
+| that power, where a last hop is the hottest | 1.8 | 69,300 | 99.71% |
+
+So the fourth power of a router's load over the hottest *hub's* may be better than today's price in both rounds. It was not built: loads are fixed in the slice, and in a round they would move to the next routers.
+Membership and searches use the same price too.
 
 ## Figures
 

@@ -22,6 +22,15 @@ The address follows from the vantage and the target, so two rounds' flows still 
 With 400 vantages and 89 trees, in virtual time, all were spanned 75 s into the round. Real rounds of 400,000 prefixes had sent 1.9M spanning probes after 862 s before, and 2.0M after 333 s.
 The census and the calendar changed between those two, so this change's part is not known.
 
-## Tried
+## A tree's first walk
 
-On `small` 12 a tree takes 20 s in the median, nearly all of it in the first walk, which waits behind the census. Starting all other walks after that one, with 512 at once in a shard, gave 19 s.
+All others wait for it, and where no tree has been it asked hop after hop. It now takes the census's flow, asks the last hop, and if that answers, all nearer hops at once.
+And a tree begins at its origin's first dark end too, not only at one that answers.
+
+| `small` 12, one run each | a tree's seconds: median, worst | half of the trees are spanned, s after the first began | spanning probes |
+|---|--:|--:|--:|
+| hop after hop | 31, 45 | 41 | 4,137 |
+| **at once** | 25, 40 | 34 | 4,234 |
+| and then all other walks together, 256 in a shard | 24, 44 | 35 | 4,894 |
+
+What is left is queueing behind the census, at routers that have not yet earned their rate.

@@ -2,6 +2,8 @@
 
 from random import Random
 
+import pytest
+
 from hopfleet.core.findings import Ending
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Future
@@ -10,7 +12,7 @@ from hopfleet.planner.model.tree import Destination, Tree
 from hopfleet.planner.paths.steps.spanning import Spanning
 from hopfleet.planner.paths.tracing.reading import Reading
 from hopfleet.planner.paths.tracing.tracer import Stage, Tracer
-from tests.support.instant import InstantProber, address
+from tests.support.instant import ROUND_TRIP_S, InstantProber, address
 from tests.support.lab import tiny
 
 VANTAGES = 20
@@ -54,6 +56,16 @@ def test_membership_need_not_wait_for_a_trees_last_walks():
     probe, prober.probe = prober.probe, lambda f, *k: Future() if f.vantage == 7 else probe(f, *k)
     prober.alive = [vantage for vantage in range(VANTAGES) if vantage != 7]  # so it goes last
     assert VANTAGES - 2 <= prober.run(ingresses_when_mostly_spanned()) < VANTAGES
+
+
+@pytest.mark.parametrize(("distance", "at_once"), [(9, 8), (12, 1)], ids=["known", "shorter now"])
+def test_a_trees_first_walk_asks_all_hops_at_once_that_cannot_pass_its_end(distance, at_once):
+    prober, tracer, tree = bench(lambda _: "a b c d e f g h z", "z")
+    tree.witness = 0
+    prober.run(Spanning(tracer).span(tree, [0], distance=distance))
+    second = {result.hop_limit for _, result in prober.sent if result.time == ROUND_TRIP_S}
+    assert len(second) == at_once
+    assert len([*tree.reference_path(tracer.graph.vantages[0].node)]) == 10
 
 
 def test_a_trees_walks_do_not_take_turns_at_one_address():

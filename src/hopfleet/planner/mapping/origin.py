@@ -229,8 +229,7 @@ class Origin:
         if (leader := self._first_leader) is not None and leader not in self._ends:
             return False
         is_fit = leader is not None and self._unfitness(leader) <= 1
-        is_fit = is_fit or any(self._unfitness(prefix) == 0 for prefix in self._ends)
-        return is_fit or len(self._ends) >= constants.FIRST_ENDS
+        return is_fit or bool(self._fit) or len(self._ends) >= constants.FIRST_ENDS
 
     def _recall(self, ended: list[int]) -> None:
         for prefix in ended:
@@ -276,7 +275,8 @@ class Origin:
         bad = crew.census.vantages.bad
         vantages = [v for v in range(len(crew.tracer.graph.vantages)) if v not in bad]
         mostly: Future[None] = Future()
-        spanned = self._tracer.tasks.spawn(crew.spanning.span(tree, vantages, mostly))
+        distance = self._ends[prefix].hop
+        spanned = self._tracer.tasks.spawn(crew.spanning.span(tree, vantages, mostly, distance))
         await mostly
         destination.learn_networks()
         route = Route(self._tracer, crew.spines, crew.table, tree, size, spanned, self._joined)

@@ -35,10 +35,10 @@ class Spanning:
         return other
 
     async def span(
-        self, tree: Tree, vantages: list[int], mostly: Future[None] | None = None
+        self, tree: Tree, vantages: list[int], mostly: Future[None] | None = None, distance: int = 0
     ) -> None:
         """Each vantage that gets through becomes an ingress of the tree. `mostly` is resolved when
-        only stragglers are left."""
+        only stragglers are left. The tree's witness has met its goal at `distance`, if not 0."""
         tracer, tasks, walks = self._tracer, self._tracer.tasks, self._walks
         await tracer.recall(tree)
         tracer.forecast.trees += not tree.ingresses
@@ -60,6 +60,8 @@ class Spanning:
                 self._precedents.match(tree)
             with suppress(Unsent):
                 first = asked.pop(vantage, None)
+                if distance and vantage == tree.witness and not (first or tree.next or tree.loops):
+                    first = await self._trace_at_once(tree, vantage, distance)
                 first = first or self._first_flow(tree, vantage, joins=bool(tree.ingresses))
                 if not await self._reach(tree, first):
                     failed.append(vantage)
@@ -108,6 +110,22 @@ class Spanning:
                 await self._tracer.ask(flow, advice.hop, advice.footprint, "span")
             flow.recalled = False
         self._walks.leave()
+        return flow
+
+    async def _trace_at_once(self, tree: Tree, vantage: int, distance: int) -> Flow | None:
+        """All other walks wait for the first, which would ask hop after hop where no tree has been.
+        But the census's flow has a known length, so no nearer probe can pass its end."""
+        if not tree.goal:
+            return None
+        tracer = self._tracer
+        flow = tracer.flows.steady(vantage, tree.prefix, tracer.rank(tree.destination, Stage.SPAN))
+
+        async def ask(hop: int) -> None:
+            with suppress(Unsent):
+                await tracer.ask(flow, hop, (), "span", ("hop", hop))
+
+        if await tracer.ask(flow, distance, [(tree.goal.address, 0.9)], "span"):
+            await tracer.tasks.gather(map(ask, range(1, distance)))
         return flow
 
     def _first_flow(self, tree: Tree, vantage: int, *, joins: bool) -> Flow:
