@@ -17,7 +17,7 @@ STEP = "branch"
 # Flows, as multiples of those that one hit takes. Some pass the router by, and the rest together
 # miss about one branch in a hundred.
 WAVES = 1, 1, 2, 4
-WORTH = 8  # replies of an idle router, for each prefix whose paths would all list the branch
+WORTH = 1 / 4  # replies of an idle router, for each prefix whose paths would all list the branch
 
 
 def lacking(tree: Tree, node: Node) -> list[OldArc]:

@@ -24,6 +24,7 @@ from hopfleet.planner.paths.tracing.tracer import Tracer
 from hopfleet.planner.paths.tracing.walk import Walk
 from hopfleet.planner.probing import Flow, Unsent
 
+AT_TARGET = 2  # flows at once; more to one address would take turns, and hold up their waves
 SERVED_S = 3.0  # that a search waits for the flows of the router before
 
 
@@ -59,6 +60,7 @@ class Search:
         self._tallies: dict[Node, _Tally] = {}
         self._explained = Counter[int]()  # flows of each vantage
         self._hits_roamed: set[bool] = set()
+        self._to_target = 0  # flows under way to its own address
         self._passers = defaultdict[tuple[Node, int], list[Address]](list)  # targets, by vantage
         self._revisited: set[Node] = set()
         self._judged: set[Arc] = set()
@@ -284,7 +286,8 @@ class Search:
                 lacking = max(lacking, (flows_due(bundle) - flows) * width(arcs) / links)
                 if flows < stopping_point(links) / 2:
                     tally.promise = max(tally.promise, (3 * links - 1) * tally.care)
-        if not all(map(self._tree.has, tally.sides)):
+        is_easy = tally.missed <= tally.hits + constants.STRIKES
+        if is_easy and not all(map(self._tree.has, tally.sides)):
             lacking = max(lacking, stopping_point(width(arcs)) - tally.passed)
         if not all(_leads_to(node, far) for far in tally.lacks):
             # The more it lacks, the sooner one shows. So the flows for one are enough for many.
@@ -312,12 +315,16 @@ class Search:
         tracer, (vantage, hop) = self._tracer, place
         # Some go to the target's own address, which may be routed unlike the rest of its prefix.
         # Most do, while no other has got through.
-        roam = bool(tracer.random.getrandbits(3)) != (self._hits_roamed == {False})
+        roam = bool(tracer.random.getrandbits(3)) != (needs_own := self._hits_roamed == {False})
+        roam |= self._to_target >= AT_TARGET and not needs_own
         flow = tracer.flow(self._tree, vantage, roam=roam)
         # Many balancers hash only addresses, and let each further flow to one take the same way.
         if aimed.is_rare and (targets := self._passers.get((aimed.at.node, vantage))):
             flow.target, flow.drawn = tracer.random.choice(targets), None
-        if aimed.at.node in await self._follow(aimed, flow, hop):
+        self._to_target += not roam
+        passed = await self._follow(aimed, flow, hop)
+        self._to_target -= not roam
+        if aimed.at.node in passed:
             aimed.hits += 1
             self._hits_roamed.add(roam)
         else:
