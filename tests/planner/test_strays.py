@@ -39,11 +39,18 @@ def test_a_refusal_by_the_same_router_bears_none_out():
     assert len(sent_after(0, 7, 5, "census", lambda *_: refusal)) == REFUTING
 
 
-def sent_after(vantage, hop, router, step, answer=None):
+@pytest.mark.parametrize(("router", "repeats"), [(5, 1), (3, 4 * REFUTING)])
+def test_one_repeat_bears_equal_replies_out_but_each_is_refuted_by_itself(router, repeats):
+    found = {"outcome": Outcome.TIME_EXCEEDED, "responder": parse(ip(5))}
+    assert len(sent_after(0, 7, router, "census", lambda *_: found, flows=4)) == repeats
+
+
+def sent_after(vantage, hop, router, step, answer=None, flows=1):
     sketch, way = Sketch(), " ".join(map(ip, PATH))
     sketch.route(0, 0, PATH, time=0.0, step="span")
     sketch.hop(1, 0, 5, 50, time=0.0, step="census")
-    sketch.hop(vantage, 0, hop, router, time=0.0, step=step)
+    for flow in range(flows):
+        sketch.hop(vantage, 0, hop, router, flow=flow, time=0.0, step=step)
     prober, tracer, _ = planted(lambda _: way, way, vantages=2)
     tracer.proving.follow([(parse(ip(k)), parse(ip(k + 1)), 0, False) for k in PATH[:-1]])
     tracer.proving.follow([(parse(ip(4)), parse(ip(50)), 0, False)])

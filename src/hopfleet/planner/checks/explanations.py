@@ -31,12 +31,15 @@ class Explanations:
         self._last_hops[prefix] = self._prober.addresses.ids(ends["last_hop"].to_pylist())
         self._endings[prefix] = to_numpy(ends["ending"])
 
+    def last_hop(self, prefix: int) -> Address | None:
+        return None if (id := self._last_hops.item(prefix)) == NONE else self._prober.addresses[id]
+
     def is_in_loop(self, prefix: int, address: Address) -> bool:
         """Whether it answers in the later turns of the loop that the prefix ends in: it is the last
         hop's, or a proved link leads back to it from there."""
         before = self._tracer.proving.links.nears.get(address, ())
         is_looping = self._endings[prefix] == Ending.LOOP
-        return is_looping and any(self.is_last_hop(prefix, k) for k in (address, *before))
+        return is_looping and any(self._is_last_hop(prefix, k) for k in (address, *before))
 
     async def explain(self, sent: Sent, outcome: int) -> bool:
         """Of a result that did not get through, or came from a loop."""
@@ -47,7 +50,7 @@ class Explanations:
             return is_in_loop or await self._is_on_straight_way(sent)
         is_refused = self._endings[sent.prefix] in (Ending.UNREACHABLE, Ending.PACKET_TOO_BIG)
         is_unused = sent.target != self._tracer.flows.address(sent.prefix)
-        return (is_refused or is_unused) and self.is_last_hop(sent.prefix, sent.responder)
+        return (is_refused or is_unused) and self._is_last_hop(sent.prefix, sent.responder)
 
     async def _gets_through(self, sent: Sent) -> bool:
         """Whether its flow now passes that hop, or reaches the last hop before it. The silence is
@@ -58,7 +61,7 @@ class Explanations:
         if not (nearer and nearer.responder):
             return False
         # A refusal from the last hop may come too late to be heard.
-        is_whole = self.is_last_hop(prefix, nearer.responder) or nearer.outcome is Outcome.REACHED
+        is_whole = self._is_last_hop(prefix, nearer.responder) or nearer.outcome is Outcome.REACHED
         if not is_whole:
             further = await self._first_reply(sent, range(hop + 1, hop + 1 + constants.SHORT_LOOK))
             if not (further and further.outcome in (Outcome.TIME_EXCEEDED, Outcome.REACHED)):
@@ -90,11 +93,9 @@ class Explanations:
         flow = sent._replace(purpose=Purpose.SAMPLE).again()
         return await self._prober.probe(flow, hop, footprint, (RECHECK, "through", sent.prefix))
 
-    def is_last_hop(self, prefix: int, address: Address) -> bool:
-        if (id := self._last_hops.item(prefix)) == NONE:
-            return False
-        last_hop, interfaces = self._prober.addresses[id], self._tracer.graph.interfaces
-        one, other = interfaces.get(address), interfaces.get(last_hop)
+    def _is_last_hop(self, prefix: int, address: Address) -> bool:
+        last_hop, interfaces = self.last_hop(prefix), self._tracer.graph.interfaces
+        one, other = interfaces.get(address), interfaces.get(last_hop or b"")
         if one and other:
             return one.node is other.node or one.identity == other.identity
         return address == last_hop

@@ -66,25 +66,21 @@ class Strays:
             for sent in sent_in(rows.filter(self._are_odd(rows))):
                 assert sent.responder
                 if not explanations.is_in_loop(sent.prefix, sent.responder):
-                    # A vantage has one distance to a last hop, for all the prefixes that end there.
-                    is_end = explanations.is_last_hop(sent.prefix, sent.responder)
-                    place = sent.vantage, sent.hop_limit, sent.responder
-                    alike[place if is_end else sent].append(sent)
+                    end = explanations.last_hop(sent.prefix) or sent.prefix
+                    alike[sent.vantage, sent.hop_limit, sent.responder, end].append(sent)
 
         tasks, explanations = self._tracer.tasks, self._explanations
-        alike, suspects, self._suspects = (
-            defaultdict[Hashable, list[Sent]](list),
-            self._suspects,
-            [],
-        )
+        alike = defaultdict[Hashable, list[Sent]](list)
+        suspects, self._suspects = self._suspects, []
         await tasks.gather(among(rows) for rows in suspects if rows)
         await tasks.each(alike.values(), self._ask_all, min(len(alike), constants.MOST_WALKS))
 
     async def _ask_all(self, alike: list[Sent]) -> None:
-        if not await self._ask(alike[0]):
-            await self._tracer.tasks.each(
-                alike[1:], self._ask, min(len(alike), constants.LARGE_BLOCK)
-            )
+        """One speaks for a vantage's equal replies on the way to one last hop."""
+        first, *others = sorted(alike, key=lambda sent: sent.time)
+        if not await self._ask(first):
+            width = min(len(others), constants.LARGE_BLOCK)
+            await self._tracer.tasks.each(others, self._ask, width)
 
     async def _ask(self, sent: Sent) -> bool:
         """Whether it is borne out."""
