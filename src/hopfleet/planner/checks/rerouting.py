@@ -87,7 +87,7 @@ class Rerouting:
     async def find_displaced(self, identities: Mapping[Address, Address]) -> list[int]:
         """A router's links are lent from tree to tree. So one that has been silent since another
         first answered is asked whether it is still there. Once any route has changed, so is each
-        that has been silent for a while: a link may fail with nothing in its place."""
+        that has been silent since a tree last grew: a link may fail with nothing in its place."""
         answers, addresses = self._answers, self._prober.addresses
         exact, routers = Departures(self._tracer, lambda *_: True), defaultdict(list)
         for interface in sorted(answers.first_heard, key=answers.first_heard.__getitem__):
@@ -110,7 +110,7 @@ class Rerouting:
 
         def is_due(old: int, newest: int) -> bool:
             known = max(answers.heard[old], self._asked.get(old, 0))
-            is_stale = bool(self._changes) and known < self._grown - RECENT_S
+            is_stale = bool(self._changes) and known < self._grown
             return known < answers.first_heard[newest] or (
                 is_stale and can_give(self._prober, addresses[old])
             )
