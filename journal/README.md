@@ -84,6 +84,7 @@ Each entry gives a problem, the options that were tried, and their figures at th
 - [The baseline](speed/baseline.md)
 - [The planner's critical path](speed/critical-path.md)
 - [The last steps of a round](speed/closing-a-round.md)
+- [Membership, proofs and rechecks: gathering the same evidence once](speed/gathering-evidence-once.md)
 - [CPU for each probe](speed/cpu.md)
 - [What the fleet costs besides planning](speed/what-the-fleet-costs.md)
 - [Where a full-size round's time goes](speed/where-the-time-goes.md)
