@@ -471,3 +471,15 @@ def test_claims_that_waited_for_a_blocks_newcomers_go_on_once_those_are_located(
     assert len(counter.slots) < 200
     counter.run(25, lambda n: address(100 + n) if counter.slots[n] < 3 else None, lag_s=0.3)
     assert len(counter.slots) == 3_000
+
+
+def test_blind_probes_pay_once_at_a_family_that_their_stream_has_met():
+    counter, random = Counter(ONLY_HUB), Random(1)
+    pieces = [address(n) for n in range(100, 120)]
+    counter.calendar.credit({address(n): 1_000 for n in range(100, 5_000)})
+    counter.calendar.routers.host(dict.fromkeys(pieces[1:], pieces[0]))
+    arriving = {n: random.choice(pieces) for n in range(6_000) if random.random() < 0.1}
+    counter.book(claim(n, []) for n in range(6_000))
+    counter.run(20, arriving.get, lag_s=0.3)
+    arrivals = [at for n, at in counter.slots.items() if n in arriving]
+    assert sum(10 < at < 20 for at in arrivals) > 140 and most_excess(arrivals, 100) < 5

@@ -133,8 +133,10 @@ static int price(Scheduler *sched, const Claim *claim, double now, Entries *entr
         if (router->is_adrift) adrift += entry->chance;
         /* A young piece goes first, as more replies may show that it need not wait there. */
         int is_young = router->head && router->replies < YOUNG_REPLIES && entry->chance > PROBABLE;
-        double unnamed = router->family ? ((Account *)router->family)->unnamed : 0;
-        add_shared(entries, router->family, entry->chance * (1 + unnamed), is_young ? 1 : 2);
+        /* Streams count all of a family's pieces at its head, and so leave none unnamed. */
+        double unnamed = router->family ? ((Account *)router->family)->unnamed * entry->named : 0;
+        add_shared(entries, router->family, entry->chance ? entry->chance + unnamed : 0,
+                   is_young ? 1 : 2);
         add_shared(entries, router->block, entry->chance, 2);
         add_shared(entries, router->vicinity, entry->chance, 2);
     }
