@@ -25,6 +25,7 @@ Each entry gives a problem, the options that were tried, and their figures at th
 - [Tight routers among fast ones](budget/tight-routers-among-fast-ones.md)
 - [Probes that rest on one guess](budget/one-guess-one-trial.md)
 - [Each router checks its own chances](budget/each-routers-mark-up.md)
+- [What held routers below their share](budget/filling-the-share.md)
 - [Rejected ideas](rejected/budget.md)
 
 ## Last hops

@@ -18,3 +18,6 @@ Each was judged on the code of its day.
 | Trying a learned limit again after 1,000 replies | 50 to 95 drops each time, more than learning had cost | [limits from drops](../budget/limits-from-drops.md) |
 | Slowing a router for each miss | limits were fitted to too few drops | [tight routers among fast ones](../budget/tight-routers-among-fast-ones.md) |
 | One limit for all that may be one router | slowed every router in a tight one's place | [tight routers among fast ones](../budget/tight-routers-among-fast-ones.md) |
+| No slow start for a router that answers Echoes | its addresses' Echoes put 78% of such routers in several places | [filling the share](../budget/filling-the-share.md) |
+| Families that are not transitive | up to twice as many routers could get over two shares | [filling the share](../budget/filling-the-share.md) |
+| Booking a stream's chance of a learned limit only at hops where it has answered | the other hops still met it once in eight probes | [filling the share](../budget/filling-the-share.md) |
