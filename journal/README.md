@@ -88,6 +88,7 @@ Each entry gives a problem, the options that were tried, and their figures at th
 - [Membership, proofs and rechecks: gathering the same evidence once](speed/gathering-evidence-once.md)
 - [CPU for each probe](speed/cpu.md)
 - [What the fleet costs besides planning](speed/what-the-fleet-costs.md)
+- [What an agent's wake-up costs](speed/wake-ups.md)
 - [Where a full-size round's time goes](speed/where-the-time-goes.md)
 - [The new layout](speed/layout.md)
 - [The profile `internet`](speed/the-internet-profile.md)

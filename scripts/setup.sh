@@ -3,8 +3,8 @@
 root=$(cd "$(dirname "$0")/.." && pwd)
 export PATH="$root/.venv/bin:$PATH:$root/.vendor/usr/bin"
 
-# The newest tested Python that can build the project. But one that was optimised with profiles comes
-# first, as distributions' and conda's are. pyenv's are not, and take about a quarter longer.
+# The newest Python up to 3.14 that can build the project. But one that was optimised with profiles comes
+# first, as distributions' and conda's are. pyenv's are not, and take 15 to 40% more CPU.
 best_python() {
     local candidate ranked
     ranked=$({ type -aP python3.{14,13,12,11} python3 || true; } | while read -r candidate; do

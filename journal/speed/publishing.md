@@ -71,3 +71,28 @@ At `medium` the builder takes 8 CPU seconds. At `meridian` 5 s pass between the 
 | the same through the API, with replicas 30 to 60 ms apart | 63, 173 ms | 20 ms |
 
 Each request reads the latest version's number from etcd, which takes a round trip to a majority. That is the price of never serving an older map.
+
+## Work that grew with the square of the job
+
+A round of 97M results had taken 6 minutes and 1,147 CPU seconds to publish, and one of 13M took 17 s on 20 cores, though only 33 s on two.
+For each part of the results, the verifier gave `np.isin` the ends of all prefixes. numpy 2.4 puts those through a hash table, partly with the GIL held. So the cost was parts times prefixes, and threads queued for it.
+
+| change | 16M real results, 400,000 prefixes, two cores; CPU seconds, one run each |
+|---|--:|
+| before | 67 |
+| the verifier searches sorted ends | 60, 59 |
+| `arrays.among` sifts by a hash before it searches; only flows that met an address at two hops are sorted by time | 52 |
+
+Every file but the manifest stayed the same, byte for byte. Five copies of that round side by side (81M results, 2M prefixes) took 290 CPU seconds and 5.7 GB after the first change, so the cost is now linear. 23 s of it were on the main thread.
+
+`python -m bench.publishing` on 32 cores, alternately, from the seal to a majority:
+
+| | seconds | CPU seconds |
+|---|--:|--:|
+| 4a502134 | 116, 111; a first run, which also saved the round, was cut off | 414, 404 |
+| both changes | 112 while the machine waited for its host, then 71, 68 | 329, 259, 256 |
+
+Afterwards `nodes` was made to compare each pair of routers once, and in threads. At a seventh of that size the main thread went from 2.7 to 1.9 s. It was not timed at full size.
+
+The builder still begins at the seal. Decoding and sorting are 30% of its CPU, and the rest of the main thread's time is some twenty steps of about a second.
+The real rounds that were measured had few finished trees, so the steps for branches may take longer than here.
