@@ -485,7 +485,8 @@ class View:
         if trace.top - 1 in self._lossy_hops:
             return record.silences()
         # A sweep may find a single token, and the one reply that it buys may be lost.
-        return 1 if record.refuses_freely else 2
+        may_lose = record.lost_refusals or self._context.loss > constants.SLIGHT_LOSS
+        return 2 if may_lose and not record.refuses_freely else 1
 
     def further_look(self, trace: Trace) -> list[int]:
         """Where one lost reply may have hidden the rest of the path, if anywhere. The more silent
