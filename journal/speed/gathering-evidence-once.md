@@ -41,7 +41,8 @@ Each costs about three flows, and no cheaper test was found.
 ## Proofs
 
 A proof takes 19 repeats, or 26 where one end is spared. That stays. But mid had 6,093 proved pairs for 2,501 links, and at hubs four replies in five went to further ways into the same router.
-The closing step proved each way in with each way out, unless a router had over 180 s of load. Now that is 20 s, and what it still owes goes beside the work.
+The closing step proved each way in with each way out, unless a router had over 180 s of load. Now that is 20 s, and what it still owes goes beside the work, 40 s after it was seen.
+A first version waited 15 s. It took some 50 links of a small round from walks, which then left no flow for the next round, and it could have met a loop that had yet to pass.
 
 Which pairs only repeat a link was replayed on the saved pairs against the truth:
 

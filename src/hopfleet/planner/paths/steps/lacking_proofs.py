@@ -15,6 +15,7 @@ from hopfleet.core.arrays import first_rows, hashed, to_numpy
 from hopfleet.core.findings import Purpose
 from hopfleet.core.probes import Result
 from hopfleet.core.tasks import Group
+from hopfleet.evidence import outages
 from hopfleet.evidence.hops import answers_of, flow_hashes
 from hopfleet.evidence.sightings import link_of, proved, sight
 from hopfleet.planner import constants
@@ -23,7 +24,7 @@ from hopfleet.planner.paths.tracing.tracer import Tracer
 from hopfleet.planner.repeats import Sent, repeat, sent_in
 
 ROWS_AT_ONCE = 8_000  # and as many from before them; a shard that stalls misses its slots
-RIPE_S = 15.0  # in which a walk that has met a pair proves it, if it is going to
+READ_S = 15.0  # after which fewer are read too
 IDLE_S = 20.0  # of replies; a router with less load holds no round up
 PAIRS_AT_ONCE = 400  # each has some 30 probes waiting
 
@@ -48,7 +49,7 @@ class LackingProofs:
         replies = hops.filter(counts & (pc.field("step") != "prove"))
         self._replies = pa.concat_tables([self._replies, replies])
         self._unread += len(replies)
-        if self._unread >= ROWS_AT_ONCE or self._prober.now > self._read_at + RIPE_S:
+        if self._unread >= ROWS_AT_ONCE or self._prober.now > self._read_at + READ_S:
             self._start_reading()
         if self._fresh and self._proofs.is_idle:
             self._proofs.start(self._prove_ripe())
@@ -64,12 +65,13 @@ class LackingProofs:
         await self._proofs.finish()
 
     async def _prove_ripe(self) -> None:
-        """Beside the work, those that would be proved at the close in any case."""
-        due, until = dict[Pair, Sent](), self._prober.now - RIPE_S
-        for pair in [pair for pair, sent in self._fresh.items() if sent.time < until]:
+        """Beside the work, those that would be proved at the close in any case. By now a loop
+        that showed one has passed. The first link into an address is left to walks and leads."""
+        due, now = dict[Pair, Sent](), self._prober.now
+        for pair in [k for k, sent in self._fresh.items() if outages.has_lasted(sent.time, now)]:
             sent = self._fresh.pop(pair)
             if self._is_open(pair):
-                is_due = self._proving.has_way_in(pair[0]) and not self._is_implied(pair)
+                is_due = all(map(self._proving.has_way_in, pair[:2])) and not self._is_implied(pair)
                 (due if is_due else self._lacking)[pair] = sent
         await self._prove_all(due)
 
