@@ -60,6 +60,7 @@ Each entry gives a problem, the options that were tried, and their figures at th
 - [A router's credit follows its links](paths/router-credit.md)
 - [Which inferred steps are worth a check](paths/checking-steps.md)
 - [An address for each walk](paths/walks-addresses.md)
+- [A tree does not wait for its slowest vantage](paths/late-walks.md)
 - [One test for every link that a path borrows](paths/borrowed-links.md)
 - [Why walks load the hubs](paths/walks-at-hubs.md)
 - [What each of the planner's small steps buys](paths/steps-switched-off.md)

@@ -68,6 +68,15 @@ def test_a_trees_first_walk_asks_all_hops_at_once_that_cannot_pass_its_end(dista
     assert len([*tree.reference_path(tracer.graph.vantages[0].node)]) == 10
 
 
+def test_a_first_walk_that_stands_in_a_queue_is_overtaken():
+    prober, tracer, tree = bench(lambda flow: f"v{flow.vantage} a b c", "c")
+    probe, prober.probe = prober.probe, lambda f, *k: Future() if f.vantage == 7 else probe(f, *k)
+    tree.witness = 7
+    tracer.tasks.spawn(Spanning(tracer).span(tree, list(range(VANTAGES))))
+    prober.run(tracer.tasks.gather([]))
+    assert len(tree.ingresses) == VANTAGES - 1
+
+
 def test_a_trees_walks_do_not_take_turns_at_one_address():
     prober, tracer, tree = bench(lambda flow: f"v{flow.vantage} a b c", "c")
     prober.run(Spanning(tracer).span(tree, list(range(VANTAGES))))

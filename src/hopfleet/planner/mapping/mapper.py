@@ -54,6 +54,7 @@ class Mapper:
         self._queues: list[Iterable[list[int]]] = []  # of those that have not begun
         self._blocks = Group(tracer.tasks)
         self._open = Turnstile(tracer.tasks, tracer.at_once)  # their trees fill the memory
+        self._lingering = Turnstile(tracer.tasks, 2 * tracer.at_once)  # for a slow vantage's walks
 
     def recall(self, last: LastMap, job: Job, prefixes: list[int]) -> None:
         """Begin with the last map's links toward these, and let its trees forecast the new ones."""
@@ -110,12 +111,17 @@ class Mapper:
         await origin.sort()
         self._sorted += cost_of(prefixes)
         await origin.place()
+        seat = self._open if origin.walks.is_idle else self._lingering
+        if seat is self._lingering:
+            await seat.enter(rank)
+            self._open.leave()
+        await origin.finish()
         then(prefixes)
         self._done += cost_of(prefixes)
         for route in origin.routes:
             self.absentees.note(route)
         origin.routes.clear()  # they refer back to it, and a shard collects no cycles
-        self._open.leave()
+        seat.leave()
 
     def follow(self, table: str, rows: Sequence[Row]) -> None:
         tracer, graph = self.tracer, self.tracer.graph

@@ -70,6 +70,7 @@ class Origin:
     def __init__(self, crew: Crew, prefixes: list[int], destination: Destination) -> None:
         self.prefixes = prefixes
         self.routes: list[Route] = []
+        self.walks = Group(crew.tracer.tasks)  # a few may outlast `place`
         self._crew, self._tracer, self._destination = crew, crew.tracer, destination
         self._ends: dict[int, End] = {}
         self._unexplored: dict[int, End] = {}
@@ -134,6 +135,10 @@ class Origin:
                 self._tracer.prober.note("members", prefix, prefix)
         self._crew.outdate(self._moved_leaders())
         self._look_around(list(self._unexplored))
+
+    async def finish(self) -> None:
+        await self.walks.finish()
+        await self._tracer.tasks.gather(route.add_late_walks() for route in self.routes)
 
     def _doubt_members(self) -> None:
         """A second vantage may have met a prefix's last hop at a distance that its tree lacks.
@@ -274,9 +279,9 @@ class Origin:
         crew, destination, tree = self._crew, self._destination, self._tree(prefix)
         bad = crew.census.vantages.bad
         vantages = [v for v in range(len(crew.tracer.graph.vantages)) if v not in bad]
-        mostly: Future[None] = Future()
+        mostly, spanned = Future[None](), Future[None]()
         distance = self._ends[prefix].hop
-        spanned = self._tracer.tasks.spawn(crew.spanning.span(tree, vantages, mostly, distance))
+        self.walks.start(crew.spanning.span(tree, vantages, mostly, distance, spanned))
         await mostly
         destination.learn_networks()
         route = Route(self._tracer, crew.spines, crew.table, tree, size, spanned, self._joined)

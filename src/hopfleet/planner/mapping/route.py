@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from itertools import takewhile
 
 from hopfleet.core.findings import Ending
-from hopfleet.core.tasks import Task
+from hopfleet.core.tasks import Future, Task
 from hopfleet.planner import constants
 from hopfleet.planner.last_hops import End
 from hopfleet.planner.model.graph import Interface, Node
@@ -34,7 +34,7 @@ class Site:
 
 
 class Route:
-    """Searches `tree` once its last walks, `spanned`, are done. It serves about `prefixes`."""
+    """Searches `tree` once it is `spanned`, if only nearly. It serves about `prefixes`."""
 
     def __init__(
         self,
@@ -43,7 +43,7 @@ class Route:
         table: Table,
         tree: Tree,
         prefixes: int,
-        spanned: Task[None] | None = None,
+        spanned: Future[None] | None = None,
         joined: dict[int, tuple[int, End]] | None = None,
     ) -> None:
         self.tree = tree
@@ -54,6 +54,7 @@ class Route:
         self.forks = Comparison(tracer, table, tree, Part.FORKS, prefixes)
         self._entrances: list[Interface] = []  # ingresses lie on reference paths only
         self._shown: set[Interface] = set()
+        self._written_from: set[Interface] = set()  # ingresses
         self.own = Site(tree, prefixes, tracer.tasks.spawn(self._grow(prefixes, spanned)))
         self._sites: dict[Hashable, Site] = {tree.goal: self.own}
 
@@ -130,18 +131,36 @@ class Route:
         alike = (k for k in earlier if not k.tree.loops and k.tree.has_ended_at(goal))
         return next(alike, site)
 
+    async def add_late_walks(self) -> None:
+        """Once all its trees are written, and the walks that they did not wait for have ended."""
+        tracer, tree = self._tracer, self.tree
+        if not (late := tree.ingresses.keys() - self._written_from):
+            return
+        self._border.guess()
+        await self._explore(tree, self.own.prefixes)
+        shown = self._reference_paths.write(tree, late)
+
+        async def add(site: Site) -> None:
+            await site.written
+            await graft(tracer, tail := site.tree, self._border)
+            await self._explore(tail, site.prefixes)
+            self._reference_paths.write_tail(tail, tree, shown, adds=True)
+
+        await tracer.tasks.gather(add(site) for site in self._sites.values() if site.tree.base)
+
     def _note_leader(self, tree: Tree) -> None:
         """Unless it has joined another tree meanwhile."""
         if tree.prefix not in self.joined:
             self._tracer.prober.note("members", tree.prefix, tree.prefix)
 
-    async def _grow(self, prefixes: int, spanned: Task[None] | None) -> None:
+    async def _grow(self, prefixes: int, spanned: Future[None] | None) -> None:
         if spanned and not spanned.done:
             await spanned
             self._border.guess()
         await self._explore(self.tree, prefixes)
         self._entrances = self.tree.entrances()
         self._shown |= self._reference_paths.write(self.tree)
+        self._written_from.update(self.tree.ingresses)
         self._note_leader(self.tree)
 
     async def _grow_tail(self, tail: Tree, prefixes: int) -> None:

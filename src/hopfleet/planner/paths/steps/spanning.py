@@ -15,6 +15,9 @@ from hopfleet.planner.paths.tracing.walk_plan import PlannedWalk, first_probe, p
 from hopfleet.planner.probing import Flow, Unsent
 
 PATIENCE_S = 4.0  # with a walk that others wait to join
+STALLED_S = 15.0  # without a walk that ends, after which one more begins
+# Of a tree's walks, fewer than this share hold its later steps up for so long at most.
+LATE_SHARE, LATE_S = 0.04, 5.0
 OWN_WALKS = 3  # beside a tree's first, to the target's own address; so many need not take turns
 
 
@@ -35,10 +38,16 @@ class Spanning:
         return other
 
     async def span(
-        self, tree: Tree, vantages: list[int], mostly: Future[None] | None = None, distance: int = 0
+        self,
+        tree: Tree,
+        vantages: list[int],
+        mostly: Future[None] | None = None,
+        distance: int = 0,
+        nearly: Future[None] | None = None,
     ) -> None:
         """Each vantage that gets through becomes an ingress of the tree. `mostly` is resolved when
-        only stragglers are left. The tree's witness has met its goal at `distance`, if not 0."""
+        only stragglers are left, and `nearly` when the last few have had their time. The tree's
+        witness has met its goal at `distance`, if not 0."""
         tracer, tasks, walks = self._tracer, self._tracer.tasks, self._walks
         await tracer.recall(tree)
         tracer.forecast.trees += not tree.ingresses
@@ -49,12 +58,25 @@ class Spanning:
 
         failed: list[int] = []
         asked: dict[int, Flow] = {}
+        inside: set[int] = set()  # the turnstile
         matched_at = ended = 0
+        due, is_timed = nearly or Future(), False
+
+        def go_on() -> None:
+            """A vantage behind a slow router may take minutes, in every tree."""
+            if not due.done:
+                for each in filter(None, (mostly, due)):
+                    tasks.resolve(each, None)
+                self._precedents.add(tree)
+                for _ in inside:
+                    walks.leave()
+                inside.clear()
 
         async def reach(vantage: int) -> int:
             """Returns how many walks to start next."""
-            nonlocal matched_at, ended
+            nonlocal matched_at, ended, is_timed
             await walks.enter(tree.destination.rank)
+            inside.add(vantage)
             if len(tree.ingresses) > 2 * matched_at:
                 matched_at = len(tree.ingresses)
                 self._precedents.match(tree)
@@ -66,12 +88,26 @@ class Spanning:
                 if not await self._reach(tree, first):
                     failed.append(vantage)
             walks.width = min(walks.width + 1, constants.MOST_WALKS)
-            walks.leave()
+            if vantage in inside:
+                inside.remove(vantage)
+                walks.leave()
             if mostly and len(tree.ingresses) >= (1 - constants.STRAGGLERS) * len(vantages):
                 tracer.tasks.resolve(mostly, None)
             ended += 1
+            left = len(vantages) - ended + len(failed)
+            if not is_timed and 0 < left < LATE_SHARE * len(vantages):
+                is_timed = True
+                tasks.after(tracer.prober.sleep(LATE_S), go_on)
             later = constants.LATER_GROWTH[ended % len(constants.LATER_GROWTH)]
             return constants.WALK_GROWTH if ended <= constants.FIRST_INGRESSES else later
+
+        async def overtake() -> None:
+            """One of the first walks may stand in a slow router's queue, which others avoid."""
+            while waiting:
+                before = ended
+                await tracer.prober.until(tracer.prober.now + STALLED_S)
+                if inside and ended == before:
+                    _fan_out(group, waiting, reach, 1)
 
         async def insist(vantage: int) -> None:
             with suppress(Unsent):
@@ -93,12 +129,11 @@ class Spanning:
                 group.start(reach_in_turn(walk))
         else:
             _fan_out(group, waiting, reach, 1 + len(tree.ingresses))
+            tasks.spawn(overtake())
         await group.finish()
         # By now the others have shown where paths may end.
         await tracer.tasks.gather(map(insist, failed))
-        self._precedents.add(tree)
-        if mostly:
-            tracer.tasks.resolve(mostly, None)
+        go_on()
 
     async def _ask_first(self, tree: Tree, walk: PlannedWalk) -> Flow:
         await self._walks.enter(tree.destination.rank)

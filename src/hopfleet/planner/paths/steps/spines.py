@@ -1,5 +1,6 @@
 """Write trees down for the map: one flow's path from each vantage, by interface."""
 
+from collections.abc import Container
 from itertools import count
 
 from hopfleet.core.addresses import Address
@@ -22,10 +23,10 @@ class ReferencePaths:
         self._heads: dict[tuple[int, Address | None, int], int] = {}
         self._chosen: dict[tuple[Interface, Arc, Arc], Interface] = {}  # so that heads repeat
 
-    def write(self, tree: Tree) -> set[Interface]:
-        """Returns the interfaces that its paths show."""
+    def write(self, tree: Tree, late: Container[Interface] | None = None) -> set[Interface]:
+        """Returns the interfaces that its paths show. `late` ingresses add to a written tree."""
         tree.refresh()
-        if tree.destination.is_afresh:
+        if tree.destination.is_afresh and late is None:
             self._erase(tree)
         passes: dict[Node, int] = {}
         for ingress in tree.ingresses:
@@ -36,16 +37,20 @@ class ReferencePaths:
         shown: set[Interface] = set()
         written: set[Interface] = set()
         for ingress, [(vantage, _)] in tree.ingresses.items():
+            if late is not None and ingress not in late:
+                continue
             if joined := self._write_head(tree, ingress, vantage, passes, shown):
                 self._write_onward(tree, joined, written)
         self._note("trees", tree.prefix, None)
         return shown | written
 
-    def write_tail(self, tail: Tree, base: Tree, shown: set[Interface]) -> None:
+    def write_tail(
+        self, tail: Tree, base: Tree, shown: set[Interface], *, adds: bool = False
+    ) -> None:
         """A path leaves the base at the first of its interfaces that the tail has a step for.
         One that leaves it before any, at a gateway without an address, gets a head of its own."""
         tail.refresh()
-        if tail.destination.is_afresh:
+        if tail.destination.is_afresh and not adds:
             self._erase(tail)
         written: set[Interface] = set()
         for interface in [each for node in tail.next for each in node.interfaces if each in shown]:
