@@ -36,6 +36,8 @@ Each entry gives a problem, the options that were tried, and their figures at th
 - [One reading of a trace's end, and what it rests on](last-hops/ends.md)
 - [The builder has the last word on ends](last-hops/the-last-word-on-ends.md)
 - [Loops are read once, and in waves](last-hops/loops-in-waves.md)
+- [Evidence that a router's prefixes share](last-hops/pooling-by-router.md)
+- [The census's waits in a small round](last-hops/waits-in-a-small-round.md)
 - [What the census spends, and its longest waits](last-hops/what-the-census-spends.md)
 - [Rejected ideas](rejected/last-hops.md)
 

@@ -24,3 +24,6 @@ Loads then decided while the last hop has under 90 s of them, and counts after t
 
 ## Test
 `test_a_busy_last_hop_stops_one_vantage_on_its_way_to_another`. Its three cases of one dark prefix failed where both last hops follow one router. A review of the project's records had listed that case.
+
+## Later
+Last hops of over 750 prefixes are [spared again](../last-hops/pooling-by-router.md), and the case of a few dark prefixes is a stated limit there.

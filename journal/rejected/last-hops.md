@@ -13,3 +13,5 @@ Each was judged on the code of its day.
 | Sparing a router second opinions because it has hosts | left 60 dark prefixes at a router that stopped one vantage | [census as arrays](../last-hops/census-as-arrays.md) |
 | A window that grows by quick ends | most prefixes had begun before a limit was learned | [census as arrays](../last-hops/census-as-arrays.md) |
 | A short wait in the last sweep | saved 3.6 s, and missed a late refusal | [census as arrays](../last-hops/census-as-arrays.md) |
+| A long look for a sample, or a shorter one at large last hops | a router behind silent ones answers at one hop limit only, and may have one prefix | [pooling](../last-hops/pooling-by-router.md) |
+| Walking a loop back before its silences are retried | 6 false last hops among 900 looping prefixes, under 1% loss | [waits](../last-hops/waits-in-a-small-round.md) |

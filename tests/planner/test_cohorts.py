@@ -3,7 +3,7 @@
 import pytest
 
 from hopfleet.lab.emulator.drawing import Drawing
-from hopfleet.lab.emulator.tables import Fate
+from hopfleet.lab.emulator.tables import Fate, Hashed
 from hopfleet.planner.allowance import Allowance
 from hopfleet.planner.last_hops import second_opinions
 from hopfleet.planner.last_hops.inquiry import Inquiry
@@ -124,3 +124,9 @@ def test_a_shard_that_is_short_of_cpu_keeps_a_large_blocks_last_hop_busy():
 
     count = count_right(Drawing().sites("core agg edge", 1, 2_000, [Fate.DARK]), prepare=wake_late)
     assert max(count.heard_at.values()) < 300
+
+
+def test_prefixes_behind_a_per_packet_balancer_share_what_it_costs():
+    drawing = Drawing().sites("core fork a b join pop agg edge", 1, 200, [Fate.DARK])
+    count = count_right(drawing.link("fork join").set("fork", hashed=Hashed.PACKET))
+    assert count.probes < 70 * 200

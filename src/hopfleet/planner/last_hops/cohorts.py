@@ -247,9 +247,9 @@ class Cohorts:
             likely = [(guess[0] or address, 1.0)] if trace.refusal else None
             kind = "refused" if likely else "second"  # or silent ones would be booked like those
             descent = Descent(view, kind, self._take_second, {hop: likely}, guess, twin=address)
-            descent.wait_s = constants.DISCOVERY_S * trace.is_late()
             descent.look = constants.LONG_LOOK if cohort.is_beaten else 1
             descent.comes_down = not (is_spared and other) or bool(trace.refusal)
+            descent.wait_s = constants.DISCOVERY_S * (trace.is_late() or not descent.comes_down)
             self._known[key] = descent
         self._descents.start(self._known[key], row, self._prefixes[row])
 

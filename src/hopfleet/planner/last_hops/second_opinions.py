@@ -10,6 +10,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 
 from hopfleet.core.addresses import Address, is_identity
+from hopfleet.core.tasks import Task
 from hopfleet.evidence.ends import End
 from hopfleet.planner.last_hops.asker import Context
 from hopfleet.planner.last_hops.opinions import Opinion
@@ -26,6 +27,9 @@ class SecondOpinions:
         self._context, self._views = context, views
         self._hosts: defaultdict[Address, dict[int, int]] = defaultdict(dict)  # with their gaps
         self._rivals: defaultdict[Address, dict[Address, End]] = defaultdict(dict)  # that have won
+        self._level = Rivals(context, views.of)
+        self._settled: set[tuple[Address, Address]] = set()  # rivals that have proved level
+        self._tests: dict[Address, tuple[int, Task[None]]] = {}  # with so many hosts
         self._refuted: set[Address] = set()
 
     def take_host(self, prefix: int, end: End, gap: int) -> None:
@@ -37,26 +41,40 @@ class SecondOpinions:
         for first in opinions[:1]:
             if first.record.is_refuted:
                 self._refuted.add(first.address)
-            elif verdict and verdict.address != first.address and not first.trace.turn:
-                self._rivals[first.address][verdict.address] = verdict.end
+            elif verdict and verdict.address != first.address:
+                is_open = (first.address, verdict.address) not in self._settled
+                if is_open and not first.trace.turn:
+                    self._rivals[first.address][verdict.address] = verdict.end
 
     def spares(self, last_hop: Address) -> bool:
-        """Its next prefix. Only a target that answers can show a rival to be the same router."""
+        """Its next prefix. Not while a rival is open, since a successor would not know of it."""
         context = self._context
-        is_disputed = last_hop in self._rivals and last_hop not in self._hosts
-        if is_disputed or last_hop in self._refuted or not is_identity(last_hop):
+        if last_hop in self._refuted or not is_identity(last_hop):
             return False
         sample = SAMPLE_S * context.rate(last_hop)
-        return context.second_opinions.spares(last_hop, sample, self._views.coming(last_hop))
+        if not context.second_opinions.spares(last_hop, sample, self._views.coming(last_hop)):
+            return False
+        if not self._rivals.get(last_hop):
+            return True
+        hosts, (tried, test) = len(self._hosts[last_hop]), self._tests.get(last_hop, (0, None))
+        if hosts > 2 * tried and (test is None or test.done):  # a balancer may hash destinations
+            self._tests[last_hop] = hosts, context.prober.tasks.spawn(self._settle(last_hop))
+        return False
 
     async def disputed(self, spared: set[Address]) -> set[Address]:
         """Those of these last hops that their sample has spoken against."""
-        gather, rivals = self._context.prober.tasks.gather, Rivals(self._context, self._views.of)
+        await self._context.prober.tasks.gather(map(self._settle, sorted(spared - self._refuted)))
+        return {each for each in spared if each in self._refuted or self._rivals.get(each)}
 
-        async def is_level(address: Address) -> bool:
-            hosts, others = list(self._hosts[address].items()), self._rivals[address].values()
-            return all(await gather(rivals.is_level(address, each, hosts) for each in others))
+    async def _settle(self, address: Address) -> None:
+        """Only a target that answers can show a rival to be level with it."""
+        hosts, rivals = list(self._hosts[address].items()), self._rivals[address]
 
-        tested = sorted(spared & self._rivals.keys() - self._refuted)
-        results = zip(tested, await gather(map(is_level, tested)), strict=True)
-        return spared & self._refuted | {address for address, holds in results if not holds}
+        async def test(rival: Address) -> None:
+            if rival in rivals and await self._level.is_level(address, rivals[rival], hosts):
+                rivals.pop(rival, None)
+                self._settled.add((address, rival))
+
+        await self._context.prober.tasks.gather(map(test, list(rivals)))
+        if not rivals:
+            self._tests.pop(address, None)

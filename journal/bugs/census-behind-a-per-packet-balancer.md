@@ -1,0 +1,24 @@
+# Behind a per-packet balancer, the census sent 200 probes a prefix
+
+## How it showed
+
+In a round of 400,000 prefixes, an origin behind a core router with branches of two lengths took 241 probes a prefix. A drawn one with 1,000 prefixes took 939 s.
+
+## Cause
+
+- The last hop answered at two distances, with the router before it in between. That counted as a path that goes on, so no prefix could rest on the others' silences.
+- Three misses at the last hop made one trace take it for a rare branch's, worth 272 more probes. With even branches that is plain luck.
+- Those misses also counted as loss, so the whole shard repeated its long looks.
+- A block left only one vantage to another, and only within its first 64 ends.
+
+## Fix
+
+A router that comes again as the last hop has not been passed. Whether it lies on a rare branch is measured once, with 24 probes. Misses in such a view are no loss.
+A large block leaves up to three vantages within its first quarter, and those that have often left are picked last.
+
+Drawn, in virtual time: 193 to 42 probes a prefix and 647 to 308 s, with 500 prefixes. With 120 dark ones, 200 or more to 55.
+A router that hardly any probe meets now gets 216 silences in place of 144, since 144 missed a sixteenth's branch in one drawn round of 240 prefixes.
+
+## Test
+
+`test_cohorts.py`: `test_prefixes_behind_a_per_packet_balancer_share_what_it_costs`.
