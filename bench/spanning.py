@@ -61,6 +61,9 @@ class Prober:
         )
         return it
 
+    def until(self, time):
+        return self.sleep(time - self.now)
+
     def probe(self, flow, hop, footprint, like, wait_s=0.0):
         sent, scale = (flow.method, flow.target, flow.number), self.scales[flow.prefix]
         answer = self._routers.draft(flow.vantage, *sent, flow.number, hop, 0.0)

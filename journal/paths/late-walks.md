@@ -25,7 +25,8 @@ The cause of those queues is the budget's. But real fleets always have a vantage
 When under 4% of the walks are left, they get 5 s more. So a fleet of 25 or fewer always waits: there each vantage is compared with each class. A late vantage is not, like most of a large fleet.
 Late walks leave the shard's window, and their origin makes room for the next. Up to twice the usual number of origins may linger so, which can triple the trees' memory.
 
-If no walk of a tree ends for 15 s, one more begins.
+If no walk of a tree ends for 15 s, one more begins. Checks of uplinks go to the same slow routers, so a large fleet waits 20 s for those at most.
+Searches, grafts and reply sources still wait for whichever vantage they drew.
 
 ## Figures
 

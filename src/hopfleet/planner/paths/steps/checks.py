@@ -3,9 +3,11 @@
 from contextlib import suppress
 from itertools import islice
 
+from hopfleet.core.tasks import Work
 from hopfleet.planner import constants
 from hopfleet.planner.model.graph import Arc, Interface, Link, Node
 from hopfleet.planner.model.tree import Place, Tree
+from hopfleet.planner.paths.steps.uplinks import ask_vantages
 from hopfleet.planner.paths.tracing.stepping import step_from
 from hopfleet.planner.paths.tracing.tracer import Tracer
 from hopfleet.planner.paths.tracing.walk import Walk
@@ -27,7 +29,7 @@ async def check_steps(tracer: Tracer, tree: Tree, prefixes: int = 1) -> None:
     step is measured if the paths that it is likely to spoil are worth the next router's price.
     That likelihood falls with each check that holds, so few classes check at any one router."""
     tree.refresh()
-    checks, known = [], dict[Node, int]()
+    checks, uplinks, known = list[Work[None]](), list[Work[None]](), dict[Node, int]()
     avoided = {each.node for each in tree.avoided - tree.answered}
     firsts = [arcs[0] for start in tree.ingresses if (arcs := tree.next.get(start.node))]
     gateways = set() if tree.base else {arc.far for arc in firsts if not arc.between}
@@ -49,8 +51,9 @@ async def check_steps(tracer: Tracer, tree: Tree, prefixes: int = 1) -> None:
                 _is_suspect(tree, arc, avoided) and not tracer.is_hot(arc.links[0].far)
             ):
                 tracer.checked[near] += 1
-                checks.append(_check_step(tracer, tree, arc.links[0]))
-    await tracer.tasks.gather(checks)
+                own = uplinks if near in gateways else checks
+                own.append(_check_step(tracer, tree, arc.links[0]))
+    await tracer.tasks.gather([*checks, ask_vantages(tracer, uplinks)])
 
 
 def _is_suspect(tree: Tree, arc: Arc, avoided: set[Node]) -> bool:
