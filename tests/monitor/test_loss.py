@@ -5,6 +5,7 @@ import pytest
 from hopfleet.lab.emulator import Change, Kind, Transient
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate
+from hopfleet.monitor.tallies import Tally
 from tests.monitor.scenes import Scene, next_round
 
 PAIRS = (0, 0), (1, 0)
@@ -75,3 +76,12 @@ def test_a_short_black_hole_is_no_loss(tmp_path):
     for seconds in 2, 5, 12, 30:
         watch.change(Change(Kind.LINK_UP, scene.link("A B"), 0, Transient.BLACK_HOLE, seconds))
         assert not [it for it in watch.run(100) if it.kind == "loss"]
+
+
+def test_a_tally_tells_of_no_loss_that_is_over():
+    tally, told = Tally(target=4), []
+    for turn in range(70):
+        for hop in range(1, 5):
+            tally.add(turn, hop, is_lost=turn < 40 and hop > 2 and (turn + hop) % 3 == 0)
+        told.append([each[:2] for each in tally.lossy(())])
+    assert (told[39], told[-1]) == ([(2, 3)], [])

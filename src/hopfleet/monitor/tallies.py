@@ -9,7 +9,7 @@ from hopfleet.evidence.loss import Count, Onset, onsets, pooled, stretches
 LEAST_LOSS = 0.03  # of round trips, for an event
 PROOF = 9.0  # nats, that loss is higher past a link than before it
 ALIKE = 5.0  # the most by which two counts of one loss differ
-UNLIKE = 3.0  # at which a second witness makes way for another
+UNLIKE = 3.0  # from which on two counts are told apart, where a mistake costs only time
 ROUTERS_ALONE = 3  # that prove it with no other witness; one more if such a one denies it
 LEAST_TURNS = 5  # with a loss, so that no single mishap counts
 RECENT_TURNS = 20
@@ -76,20 +76,22 @@ class Tally:
         """What a `tight` hop's router loses may be its own, so loss may begin after that."""
         hops, counts = [*(heard := self.heard())], [*heard.values()]
         for onset in onsets(counts):
-            if onset.loss >= LEAST_LOSS and self._proves(onset, hops):
+            if (loss := self._latest_loss(onset, hops)) >= LEAST_LOSS and self._proves(onset, hops):
                 starts, first = [onset.after.start, *onset.rivals], onset.after.start
                 starts += [first + 1] * (hops[first] in tight and first + 1 not in starts)
                 links = [(hops[n - 1], hops[n]) for n in starts if n < len(hops)]
                 links = [each for each in links if each[1] != self._target]
-                yield Lossy(*links[0], self._latest_loss(onset, hops), links[1:])
+                yield Lossy(*links[0], loss, links[1:])
 
     def _latest_loss(self, onset: Onset, hops: list[int]) -> float:
-        """It may have begun, or changed, while the tally ran."""
+        """It may have begun, changed or ended while the tally ran."""
         counts = self.counts(without=sorted(self._turns)[:-RECENT_TURNS])
         recent = pooled([counts[hops[n]] for n in onset.after.witnesses])
-        if _difference(recent, onset.after.total) < ALIKE or recent.lost == recent.sent:
+        if not 0 < recent.lost < recent.sent:
+            return 0.0
+        if _difference(recent, onset.after.total) < UNLIKE:
             return onset.loss
-        return max(onset._replace(after=onset.after._replace(total=recent)).loss, LEAST_LOSS)
+        return onset._replace(after=onset.after._replace(total=recent)).loss
 
     def _proves(self, onset: Onset, hops: list[int]) -> bool:
         """It must hold without any one responder, and without the turns of an outage."""
