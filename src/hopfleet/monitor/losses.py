@@ -26,6 +26,7 @@ MOST_PART = 0.1  # of a router's rate, for one of them
 MOST_TALLIES = 32  # at once
 AT_A_ROUTER, DURING_ROUND = 4, 2  # tallies that ask one router
 TAIL_LOSSES, TAIL_TURNS = 2, 20  # a way's tail is asked alone, until it has lost so many
+RARE_S, RARE_BURST = 60.0, 3  # one tally in so long is spared that
 LEAST_TURNS, MOST_TURNS = 30, 240  # at all hops
 PATIENCE_S = 140.0  # from the first sign, after which a link is named with its rivals
 REST_S, LONG_REST_S = 30.0, 600.0  # the second for a lost pair, or a responder with a limit
@@ -57,7 +58,7 @@ class Losses:
         self._tallied: set[int] = set()
         self._limiting: dict[Address, float] = {}  # until when it is passed over
         self._suspicion, self._rests_until, self._first_missed = np.zeros((3, len(courses)))
-        self._look_at = 0.0
+        self._look_at = self._rare_at = 0.0
         self._sentinels = Sentinels(gate, "loss", len(courses), self._miss)
         self._periods_s = np.full(len(courses), max(PERIOD_S, len(courses) / MOST_PER_S))
         if has_round:  # whose time its busiest last hops set
@@ -150,7 +151,7 @@ class Losses:
         way, rest_s = self._ways[row], 0.0
         times = Times(0.0, self._first_missed.item(row) or self._prober.now)
         try:
-            if self.of(row) or await self._loses_at_its_end(row, hops):
+            if self.of(row) or self._is_rare() or await self._loses_at_its_end(row, hops):
                 rest_s = REST_S * await self._locate(row, hops, times)
         except Strayed:
             courses = [
@@ -165,6 +166,14 @@ class Losses:
         self._suspicion[row], self._rests_until[row] = 0, self._prober.now + rest_s
         self._first_missed[row] = 0
         self._watch([row])
+
+    def _is_rare(self) -> bool:
+        """Where few probes go missing, one miss is reason enough to ask all hops."""
+        now = self._prober.now
+        self._rare_at = max(self._rare_at, now - RARE_BURST * RARE_S)
+        is_rare = self._rare_at + RARE_S <= now
+        self._rare_at += RARE_S * is_rare
+        return is_rare
 
     def _counting(self, row: int) -> Counting:
         """The pair's sentinel rests meanwhile."""
