@@ -28,6 +28,9 @@ Vicinities are now kept by kind of alias signal, which took about 0.08 off the c
 
 With the first four cures, the next round sent 55,000 probes a second in its first two minutes, where the earlier ones sent 20,000. The shards had got cheaper too. Its hottest hubs answered 28 to 48 times a second.
 
+Its first 15M replies, replayed through their routers' buckets, drew one down by over 3, 4, 5 and 6 tokens in 1,164, 84, 4 and 2 spells, and never by 7. That is [as often as before](one-guess-one-trial.md), without the long tail.
+But its highest second was 77, where an earlier round of that size had 71. The four peaks that I looked at had 49 to 56 proofs, and beside them 14 to 23 probes of spanning. That is about the reserve that streams leave unforeseen, which a slower round did not use up.
+
 ## Why the slow start is still there
 
 I first removed it for all that answer Echoes, since their vicinity would hold all their pieces. But an Echo takes the way to its own address. In the emulator, 78% of the routers that answer lie in several places by all three landmarks, and 6% in three or more by two of them.
