@@ -184,10 +184,10 @@ class Slice:
 
     def is_right(self, tree, vantage):
         """Whether each router of its reference path is on some flow, at that hop."""
-        layers, hop = self.truth.layers(vantage, tree.prefix), 0
+        layers, hop, router = self.truth.layers(vantage, tree.prefix), 0, None
         for arc in tree.reference_path(self.tracer.graph.vantages[vantage].node):
             if arc.far is self.tracer.graph.end.node:
-                return arc.near is tree.goal.node or hop == len(layers)
+                return router == self.network.prefixes["router"][tree.prefix]
             router, hop = self.prober.router_of(arc.links[0].far.address), hop + arc.length
             if hop > len(layers) or all(step.router != router for step in layers[hop - 1]):
                 break

@@ -22,6 +22,7 @@ BRIDGED, GUESSED, UPLINK = 0.002, 0.02, 0.5
 # Probes at idle routers that one prefix's paths are worth. So a point of accuracy may cost a large
 # round about a seventh more probes.
 PREFIX_WORTH = 300
+FEWEST_PREFIXES = 16  # that a tree counts for, since it costs as much for fewer
 
 
 async def check_steps(tracer: Tracer, tree: Tree, prefixes: int = 1) -> None:
@@ -33,7 +34,7 @@ async def check_steps(tracer: Tracer, tree: Tree, prefixes: int = 1) -> None:
     avoided = {each.node for each in tree.avoided - tree.answered}
     firsts = [arcs[0] for start in tree.ingresses if (arcs := tree.next.get(start.node))]
     gateways = set() if tree.base else {arc.far for arc in firsts if not arc.between}
-    path_worth = PREFIX_WORTH * prefixes / len(tracer.graph.vantages)
+    path_worth = PREFIX_WORTH * max(prefixes, FEWEST_PREFIXES) / len(tracer.graph.vantages)
     for near, (arc, *_) in tree.next.items():
         if not near.before or tree.is_measured(arc):
             continue
