@@ -274,3 +274,11 @@ def test_a_hosts_lost_replies_lead_the_census_no_further_there():
     drawing = Drawing(loss=0.03).sites("core fork join edge#", 2, 2, [Fate.ANSWERS])
     network = drawing.link("fork s t join").set("fork", hashed=Hashed.PACKET).network()
     assert sum(Count(network, seed=seed).probes for seed in range(5)) < 5 * 2_000
+
+
+def test_ends_on_no_rare_branch_are_not_tried_for_one(tmp_path):
+    """Each try takes hundreds of silent probes, when nothing else is left to do."""
+    drawing = Drawing(4).sites("core fork", 1, 3, [Fate.DARK]).sites("core fork one edge", 1, 4)
+    network = drawing.link("fork other edge").set("fork", hashed=Hashed.PACKET).network()
+    result = Round(network, network.job(), tmp_path, drawing.names)
+    assert sum(row["step"] == "recheck" for row in result.rows("hops")) < 400

@@ -21,10 +21,12 @@ from hopfleet.evidence.ends import End
 from hopfleet.planner import constants
 from hopfleet.planner.last_hops.asker import Context
 from hopfleet.planner.last_hops.view import REFUSAL_S
+from hopfleet.planner.probing import Flow
 from hopfleet.planner.repeats import WAVE, Sent, count_losses, repeat
 
 LOOKS, APART_S = 5, 8.0  # at a few of those that end alike, so that a route that flaps is seen up
 MOST_ALIKE = 1_000  # silent ends that are all asked; they might take a silent router's whole share
+USUAL_TURNS = 16  # all of which take one of two equal branches once in 65,000 tries
 IN_TURN = 4  # of those, for each task
 
 
@@ -90,7 +92,9 @@ class Closing:
     async def finish(self) -> None:
         """For the ends so far that have not had theirs."""
         self.begin(math.inf)
-        lone, self._lone = self._lone, []
+        kinds, counts = np.unique(self._kind, return_counts=True)
+        lone, self._lone = np.unique(np.array(self._lone, np.intp)), []
+        lone = lone[counts[kinds.searchsorted(self._kind[lone])] <= constants.FEW_PREFIXES].tolist()
         most = min(len(lone), constants.BULK_WINDOW)
         await self._prober.tasks.each(lone, self._try_rare_branches, most)
         await self._work.finish()
@@ -195,6 +199,8 @@ class Closing:
             return
         flow = context.flows.steady(end.vantage, prefix, 0)
         flow.number, flow.purpose = self._flow.item(prefix), Purpose.SAMPLE
+        if await self._is_usual(flow, end.hop, end.last_hop):
+            return
         hops, heard = range(end.hop + 1, end.hop + 2 + constants.SHORT_LOOK), list[Result]()
         for _ in range(constants.RAREST_BRANCH_TRIES // WAVE):
             if end.vantage not in prober.alive:
@@ -208,6 +214,13 @@ class Closing:
         # The budget's identities are no guide here, as they join a balancer's branches.
         if furthest and end.last_hop != furthest.responder in self._last_hops:
             prober.note("outdated", prefix, furthest.id)
+
+    async def _is_usual(self, flow: Flow, hop: int, last_hop: Address) -> bool:
+        """Whether all repeats meet it there. Then the earlier looks have all gone past it."""
+        probe = flow.method, flow.target, flow.number, hop
+        sent = Sent(flow.vantage, flow.prefix, Purpose.SAMPLE, *probe, last_hop, 0.0, 0.0)
+        reply = Result(0, *probe, Outcome.TIME_EXCEEDED, last_hop)
+        return await count_losses(self._prober, sent, reply, USUAL_TURNS, 0) is not None
 
     async def _is_steady(self, sent: Sent, reply: Result) -> bool:
         """Or else it came by a per-packet branch."""
