@@ -80,6 +80,7 @@ class Comparison:
         self._differences: list[Difference] = []
         self._foreign: dict[tuple[Place, Answer], Difference] = {}
         self._passed: list[_Cohort] = []
+        self._looked = 0, 0  # the first so many have been sifted by so many differences
         self._screens: list[Task[None] | Task[bool]] = []
         self._is_inner = part is Part.INNER
         self._last_hops: Task[None] | None = None
@@ -93,11 +94,19 @@ class Comparison:
         await screen
         tasks.spawn(self._rest(screen))
         self._passed.append(cohort)
-        while due := [each for each in self._passed if each.sifted < len(self._differences)]:
+        while due := self._unsifted():
             self._passed = [k for k in self._passed if k.sifted == len(self._differences)]
             await tasks.each(reversed(due), partial(self._sift, found), COHORTS_AT_ONCE)
             self._passed += due
         return found
+
+    def _unsifted(self) -> list[_Cohort]:
+        """A large origin has thousands, so only a new difference makes it look at all again."""
+        known = len(self._differences)
+        first = self._looked[0] if self._looked[1] == known else 0
+        due = [each for each in self._passed[first:] if each.sifted < known]
+        self._looked = 0 if due else len(self._passed), known
+        return due
 
     async def fits(self, prefix: int) -> bool:
         """Whether a first look shows no difference. The prefix does not become a member."""

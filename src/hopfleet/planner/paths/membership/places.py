@@ -39,6 +39,9 @@ FORK_FLOWS = 0.05  # for each prefix of a large block, which shows a class that 
 LAST_HOP_FLOWS = 8  # they miss one in 256 of the prefixes that have a second last hop
 UPLINK_PROBES = 48  # for each block, right after the gateways, where no two vantages share a step
 MOST_FILLINGS = 20  # turns in which full routers hand their excess to the others
+# Shares are worked out anew after a prefix for so many places, or so long. A large origin's panel
+# has thousands, and its prefixes come a few at a time.
+PLACES_A_PREFIX, STALE_S = 8, 5.0
 
 Answer: TypeAlias = Interface | None
 _Fork: TypeAlias = frozenset[Node]  # its branches
@@ -173,6 +176,12 @@ class Panel:
         self._passers = Counter[_Fork]()  # vantages, by fork
         self._width = 0  # the branches of all forks on the way, inner or not
         self._given: dict[tuple[int, int, Interface], Place] = {}
+        self._forget_shares()
+
+    def _forget_shares(self) -> None:
+        self._starts: tuple[Array, Array] | None = None  # with the shares
+        self._uplink_shares: list[float] = []
+        self._drawn, self._stale_at = 0, self._tracer.prober.now + STALE_S
 
     def is_past(self, at: Interface) -> bool:
         """Whether it lies beyond an outer panel, where answers depend on the last hop."""
@@ -187,6 +196,7 @@ class Panel:
         if (count := min(wanted, len(ingresses)) - len(self._vantages)) <= 0:
             return
         tree.refresh()
+        self._forget_shares()
         others = [vantage for [(vantage, _)] in ingresses.values() if vantage not in self._vantages]
         for vantage in tracer.random.sample(others, count):
             self._vantages.add(vantage)
@@ -247,6 +257,10 @@ class Panel:
         random = np.random.default_rng(self._tracer.random.getrandbits(64))
         if not (each := self._each):
             return prefixes[:0], []
+        self._drawn += len(prefixes)
+        is_stale = self._tracer.prober.now > self._stale_at
+        if is_stale or PLACES_A_PREFIX * self._drawn > len(self._places):
+            self._forget_shares()
         spare = self._allowance.each  # of which inner routers get only what small blocks have more
         most = max(each, (spare - PREFIX_PROBES) * self._is_small) if self._is_inner else 2 * spare
         if len(self._steps) <= min(most, MOST_STEPS):
@@ -254,10 +268,12 @@ class Panel:
             rooms = [self._room(at) for at, _ in self._steps]
             rows, columns = np.nonzero(random.random((len(prefixes), len(steps))) < rooms)
             return prefixes[rows], [choice(steps[n]) for n in columns.tolist()]
-        owners, shares = np.array(self._owners), self._shares(each)
-        before = np.cumsum(shares) - shares
-        starts = owners + before - before[owners.searchsorted(owners)]
-        turns, vantages = np.arange(np.ceil(each)), owners[-1] + 1
+        if self._starts is None:
+            owners, shares = np.array(self._owners), self._shares(each)
+            before = np.cumsum(shares) - shares
+            self._starts = owners + before - before[owners.searchsorted(owners)], shares
+        starts, shares = self._starts
+        turns, vantages = np.arange(np.ceil(each)), self._owners[-1] + 1
         parts = (random.random((len(prefixes), 1)) + turns) / each
         points = (random.integers(vantages, size=(len(prefixes), 1)) + turns) % vantages + parts
         drawn = starts.searchsorted(points, "right") - 1
@@ -270,7 +286,9 @@ class Panel:
         # What they show puts only their own vantages' paths right.
         worth = len(self._vantages) / len(self._tracer.graph.vantages) * (self._each > 0)
         each = UPLINK_PROBES * worth / self._tree.destination.prefixes
-        shares = [min(each / len(self._uplinks), self._room(k.likely[0])) for k in self._uplinks]
+        shares = self._uplink_shares = self._uplink_shares or [
+            min(each / len(self._uplinks), self._room(k.likely[0])) for k in self._uplinks
+        ]
         rows, columns = np.nonzero(random.random((len(prefixes), len(shares))) < shares)
         return prefixes[rows], [self._uplinks[n] for n in columns.tolist()]
 
