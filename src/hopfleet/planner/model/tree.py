@@ -288,15 +288,18 @@ class Tree:
 
     def passing(self, node: Node, known: dict[Node, int], hops: int = 0) -> int:
         """A bit for each vantage whose flows may pass a router. `known` keeps earlier answers."""
-        if node not in known and hops < constants.LONGEST_PATH:
-            known[node] = vantages = 0
-            for each in node.interfaces:
-                for vantage, _ in self.ingresses.get(each, ()):
-                    vantages |= 1 << vantage
-            for arc in self._before.get(node, ()):
-                vantages |= self.passing(arc.near, known, hops + 1)
-            known[node] = vantages
-        return known.get(node, 0)
+        if (vantages := known.get(node)) is not None or hops >= constants.LONGEST_PATH:
+            return vantages or 0
+        known[node] = vantages = 0
+        arcs = self._before.get(node, ())
+        # A whole tree is entered only at its vantages, and a hub has many interfaces to go through.
+        for each in node.interfaces if self.base or not arcs else ():
+            for vantage, _ in self.ingresses.get(each, ()):
+                vantages |= 1 << vantage
+        for arc in arcs:
+            vantages |= known.get(arc.near) or self.passing(arc.near, known, hops + 1)
+        known[node] = vantages
+        return vantages
 
     def is_shared(self, node: Node) -> bool:
         """Whether several vantages' flows may pass a router. It seldom has to look far."""
@@ -316,10 +319,11 @@ class Tree:
         found: dict[int, int] = {}
         seen, queue = {node}, [(node, 0)]
         for node, hops in queue:
-            for each in node.interfaces:
+            arcs = self._before.get(node, ())
+            for each in node.interfaces if self.base or not arcs else ():
                 for vantage, hop in self.ingresses.get(each, ()):
                     found.setdefault(vantage, hop + hops)
-            for arc in self._before.get(node, ()):
+            for arc in arcs:
                 if arc.near not in seen:
                     seen.add(arc.near)
                     queue.append((arc.near, hops + arc.length))
