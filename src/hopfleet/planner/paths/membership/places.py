@@ -38,6 +38,7 @@ FEWEST_VANTAGES = 12  # and all that the other parts get, whose routers most van
 FORK_FLOWS = 0.05  # for each prefix of a large block, which shows a class that lacks a branch
 LAST_HOP_FLOWS = 8  # they miss one in 256 of the prefixes that have a second last hop
 UPLINK_PROBES = 48  # for each block, right after the gateways, where no two vantages share a step
+GROWTH = 0.1  # by which more vantages must be wanted, since all shares change with them
 MOST_FILLINGS = 20  # turns in which full routers hand their excess to the others
 # Shares are worked out anew after a prefix for so many places, or so long. A large origin's panel
 # has thousands, and its prefixes come a few at a time.
@@ -193,7 +194,8 @@ class Panel:
         wanted = max(int(self._each * self._prefixes / PROBES_A_VANTAGE), FEWEST_VANTAGES)
         tracer, tree = self._tracer, self._tree
         ingresses = (tree.base or tree).ingresses
-        if (count := min(wanted, len(ingresses)) - len(self._vantages)) <= 0:
+        count = min(wanted, len(ingresses)) - len(self._vantages)
+        if count <= GROWTH * len(self._vantages) * (wanted < len(ingresses)):
             return
         tree.refresh()
         self._forget_shares()
