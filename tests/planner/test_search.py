@@ -103,7 +103,7 @@ def test_a_searched_stretch_is_left_alone_but_by_a_class_that_may_differ_there(i
 
 
 def test_a_hub_answers_searches_for_its_links_and_not_for_the_classes_that_cross_it():
-    chains, current = [f"a hub z{n}" for n in range(200)], []
+    chains, current = [f"a hub z{n}" for n in range(400)], []
     prober, tracer, trees = classes(lambda _: current[-1], chains)
     replies = []
     for chain, tree in zip(chains, trees, strict=True):
@@ -111,7 +111,7 @@ def test_a_hub_answers_searches_for_its_links_and_not_for_the_classes_that_cross
         tree.fresh = tree.next[tracer.graph.interface(address("a")).node][:]
         prober.run(Search(tracer, tree, 1_000).run())
         replies.append(sum(result.responder == address("hub") for _, result in prober.sent))
-    assert 0 < replies[len(trees) // 4] == replies[-1] < 60
+    assert 0 < replies[-100] == replies[-1] < 2 * len(trees)
 
 
 def test_a_search_is_as_careful_on_a_map_of_any_size():

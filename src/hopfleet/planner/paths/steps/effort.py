@@ -20,10 +20,12 @@ ARC_THRIFT, LEAST_EFFORT = 0.25, 0.55
 LINK_WORTH = 32, 8, 4, 0, 0
 PATH_WORTH = 1 / 8  # for each prefix whose paths would all list it; halved by each such router
 LIKELIER = 4  # times that, where other trees have had a branch
+SHORTCUTS = 16  # times as many searches for a way round one router, which only they can find
 STRETCH_THRIFT = 1.5  # the power of the price, as other trees' flows pass a hot router anyway
 THOROUGH = 4  # flows, from which on a search also stands for the longer stretches that it has had
 CARE = 10  # times the patience, while the routers have replies to spare
 NEAR_END = 6  # hops
+PIECES = 3  # that the map may keep a router in; each must have the flows to refute a branch
 
 HOPELESS = 24  # flows for each that passes a router, beyond which another tree must find it
 RARE = 12  # of those, beyond which new addresses seldom get there
@@ -56,8 +58,9 @@ def worth(tree: Tree, arc: Arc, shared: int, prefixes: float) -> float:
     node = arc.near
     has_others = len(node.arcs) > len(tree.next[node])  # links are nearly all known
     paths = PATH_WORTH * prefixes * has_others / (1 << shared)
-    luck = min(len(node.arcs) / (node.searches + 0.5), 1)
-    return (LINK_WORTH[shared] + paths) * luck * (LIKELIER if arc.twins else 1)
+    luck = min(len(node.arcs) * (1 if shared else SHORTCUTS) / (node.searches + 0.5), 1)
+    relief = 1 if shared else min(_price([arc]), CARE)
+    return (LINK_WORTH[shared] * relief + paths) * luck * (LIKELIER if arc.twins else 1)
 
 
 def may_differ(tree: Tree, arc: Arc) -> bool:
@@ -68,12 +71,15 @@ def may_differ(tree: Tree, arc: Arc) -> bool:
     return len([*islice(tree.reference_path(arc.far), NEAR_END + 1)]) <= NEAR_END
 
 
+def _price(arcs: list[Arc]) -> float:
+    fars = math.pow(max([arc.far.search_price for arc in arcs]), STRETCH_THRIFT)
+    return max(fars, arcs[0].near.search_price)
+
+
 def flows_worth(arcs: list[Arc], worth: float) -> float:
     """Each flow halves the chance that a branch beside a single link is still unseen. So twice
     the worth, or half the price, is one more flow."""
-    price = max(
-        max([arc.far.search_price for arc in arcs]) ** STRETCH_THRIFT, arcs[0].near.search_price
-    )
+    price = _price(arcs)
     if worth < 2 * price:
         return 0
     # A branch beside a bundle is often a bundle too, and so draws more than one link's share.

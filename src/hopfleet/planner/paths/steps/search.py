@@ -24,6 +24,7 @@ from hopfleet.planner.paths.tracing.tracer import Tracer
 from hopfleet.planner.paths.tracing.walk import Walk
 from hopfleet.planner.probing import Flow, Unsent
 
+STEP = "search"
 AT_TARGET = 2  # flows at once; more to one address would take turns, and hold up their waves
 SERVED_S = 3.0  # that a search waits for the flows of the router before
 
@@ -288,7 +289,7 @@ class Search:
                     tally.promise = max(tally.promise, (3 * links - 1) * tally.care)
         is_easy = tally.missed <= tally.hits + constants.STRIKES
         if is_easy and not all(map(self._tree.has, tally.sides)):
-            lacking = max(lacking, stopping_point(width(arcs)) - tally.passed)
+            lacking = max(lacking, effort.PIECES * stopping_point(width(arcs)) - tally.passed)
         if not all(_leads_to(node, far) for far in tally.lacks):
             # The more it lacks, the sooner one shows. So the flows for one are enough for many.
             due = tally.lacks_since + flows_needed(width(arcs) + 1, effort.MISS / tally.care)
@@ -348,7 +349,7 @@ class Search:
         if is_steady and not tree.may_meet(reply.node, (flow.vantage, hop)):
             self._explained[flow.vantage] += 1
             with suppress(Unsent):
-                await Walk(tracer, tree, flow, "search").run(tracer.graph.vantages[flow.vantage], 0)
+                await Walk(tracer, tree, flow, STEP).run(tracer.graph.vantages[flow.vantage], 0)
 
     def _surcharge(self, flow: Flow, result: Result) -> float:
         if reply := self._tracer.hear(flow, result):
@@ -373,7 +374,10 @@ class Search:
             while tally:
                 tally.pending += 1
                 try:
-                    links = await step_from(tracer, self._tree, flow, tally.at.node, hop, "search")
+                    # The map counts a flow against a side only if it knows the router before.
+                    if tally.sides and hop not in flow.results and not tracer.is_hot(tally.at):
+                        await tracer.ask(flow, hop, [(tally.at.address, constants.PASSING)], STEP)
+                    links = await step_from(tracer, self._tree, flow, tally.at.node, hop, STEP)
                 finally:
                     tally.pending -= 1
                 if tally.has_new_arc:
