@@ -95,7 +95,9 @@ def classes(way, chains):
 def test_a_searched_stretch_is_left_alone_but_by_a_class_that_may_differ_there(is_stranger):
     prober, tracer, trees = classes(lambda flow: f"a {'bx'[draw(flow, 2)]} c z", ["a b c z"] * 2)
     prober.run(Search(tracer, trees[0], 1_000).run())
-    sent, trees[1].is_stranger = len(prober.sent), is_stranger
+    sent = len(prober.sent)
+    if is_stranger:
+        trees[1].destination = trees[0].destination
     prober.run(Search(tracer, trees[1], 1_000).run())
     other_side = tracer.graph.interface(address("x")).node
     assert other_side in trees[0].next

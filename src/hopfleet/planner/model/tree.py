@@ -35,7 +35,7 @@ class Destination:
     endless: set[Node] = field(default_factory=set)  # after which each flow meets a new address
     leaders: set[int] = field(default_factory=set)  # the prefixes that name its trees
     networks: set[bytes] = field(default_factory=set)  # that its own routers are numbered from
-    classes: int = 0
+    sides: set[Interface] = field(default_factory=set)  # that follow its classes' forks
     spare_trees: int = 0  # that strangers may still get
     prefixes: int = 1
     allowance: Allowance | None = None  # see `Tracer.allowance`
@@ -81,8 +81,6 @@ class Tree:
         self.destination, self.prefix, self.goal = destination, prefix, goal
         self.base, self.ending, self.loops = base, ending, ending is Ending.LOOP
         self.witness = witness  # a vantage whose steady flow has met the goal
-        self.is_stranger = not base and destination.classes > 0  # to the block's first class
-        destination.classes += not base
         destination.leaders.add(prefix)
         self.next: dict[Node, list[Arc]] = {}  # the best attested first
         self.ingresses: dict[Interface, list[Place]] = {}

@@ -63,12 +63,15 @@ def worth(tree: Tree, arc: Arc, shared: int, prefixes: float) -> float:
     return (LINK_WORTH[shared] * relief + paths) * luck * (LIKELIER if arc.twins else 1)
 
 
-def may_differ(tree: Tree, arc: Arc) -> bool:
-    """Whether a class lacks a side of a known fork near its end, and may have been told from its
-    origin's others by just that. The map lends it that side unless its own flows keep off."""
-    if not tree.is_stranger or all(map(tree.has, arc.twins)):
-        return False
-    return len([*islice(tree.reference_path(arc.far), NEAR_END + 1)]) <= NEAR_END
+def doubted_sides(tree: Tree, arc: Arc) -> list[Arc]:
+    """Those of a fork near its end that a class lacks, and another of its block has. It may have
+    been told from that one by just them. The map lends them to it unless its own flows keep off."""
+    sides = tree.destination.sides
+    if tree.base or sides.isdisjoint(arc.interfaces):
+        return []
+    if len([*islice(tree.reference_path(arc.far), NEAR_END + 1)]) > NEAR_END:
+        return []
+    return [k for k in arc.twins if not (tree.has(k) or sides.isdisjoint(k.interfaces))]
 
 
 def _price(arcs: list[Arc]) -> float:

@@ -210,9 +210,11 @@ class Search:
             if keys := self._claim(arc, passing):
                 claimed += keys
                 wanted[node] = None
-            if effort.may_differ(tree, arc) and self._has_room(node):
+            if not tree.base and len(fork := tree.next[node]) > 1:
+                tree.destination.sides.update(*[each.interfaces for each in fork])
+            if (sides := effort.doubted_sides(tree, arc)) and self._has_room(node):
                 tally = tallies[node] = tallies.get(node) or self._tally(arc.links[0].near)
-                tally.sides |= arc.twins
+                tally.sides.update(sides)
                 wanted[node] = None
         self._tracer.begin_searches(claimed)
         for node in wanted:
