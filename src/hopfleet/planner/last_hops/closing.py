@@ -83,6 +83,10 @@ class Closing:
         ends = np.append(starts[1:], len(prefixes))
         first_at = outages.closing(self._since[prefixes[ends - 1]]) - (LOOKS - 1) * APART_S
         is_due = first_at <= self._prober.now + within_s
+        if within_s < math.inf:  # a tight router's tokens go to the other work first
+            names, rate = self._prober.addresses, self._prober.learned_rate
+            responders = self._responder[prefixes[starts[is_due]]].tolist()
+            is_due[is_due.copy()] = [not rate(names[each]) for each in responders]
         groups = [prefixes[a:b] for a, b in zip(starts[is_due], ends[is_due], strict=True)]
         self._is_open[prefixes[np.repeat(is_due, ends - starts)]] = False
         self._lone += [p for it in groups if len(it) <= constants.FEW_PREFIXES for p in it.tolist()]
