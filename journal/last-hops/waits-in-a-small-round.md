@@ -13,6 +13,7 @@ An end is asked about for 80 s, so a round can end 85 s after its last end is fo
 
 ## What failed
 
+- **Last looks beside the work at a router with a learned limit.** They took its few tokens: 300 to 318 s on four drawn rounds, against 236 to 245. Those wait for the round's end again.
 - **Walking a loop back without retrying its silences first** saved 7 s a reading. Under 1% loss, a lost reply made the period seem 10, the unasked hops of that turn passed for silent, and the loop seemed to begin at a silent router before it: 6 false last hops.
 - **Dating an end from its first opinion,** where a later one wins. An outage that began between the two would then be looked at again too soon. Not built.
 
