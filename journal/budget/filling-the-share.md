@@ -31,6 +31,22 @@ With the first four cures, the next round sent 55,000 probes a second in its fir
 Its first 15M replies, replayed through their routers' buckets, drew one down by over 3, 4, 5 and 6 tokens in 1,164, 84, 4 and 2 spells, and never by 7. That is [as often as before](one-guess-one-trial.md), without the long tail.
 But its highest second was 77, where an earlier round of that size had 71. The four peaks that I looked at had 49 to 56 proofs, and beside them 14 to 23 probes of spanning. That is about the reserve that streams leave unforeseen, which a slower round did not use up.
 
+## Small rounds gain little
+
+`small`, cut to 150 to 600 prefixes and 350 routers, in virtual time. Both columns have the same planner and the same new seeds, one run each. These rounds mostly wait for timeouts and for chains of probes.
+
+| mean seconds | rounds | without all of this | with it |
+|---|--:|--:|--:|
+| `plain` | 15 | 193 | 169 |
+| `operators` | 15 | 262 | 219 |
+| `narrow` | 15 | 230 | 209 |
+| 150 vantages, no inventory | 12 | 215 | 193 |
+| 30 vantages, no `asn` | 12 | 221 | 220 |
+| warm | 12 | 152 | 155 |
+
+No default budget was overrun, and the highest seconds were 80 and 78. The worst single loss was a `narrow` round of 446 s for 342. On `rough`, tight routers dropped 0.7 to 7.5% without, and 1.3 to 5.2% with it.
+The median rate under backlog is still only 20 to 30 a second in most of these rounds. It counts a router as backlogged while probes that name it wait anywhere.
+
 ## Why the slow start is still there
 
 I first removed it for all that answer Echoes, since their vicinity would hold all their pieces. But an Echo takes the way to its own address. In the emulator, 78% of the routers that answer lie in several places by all three landmarks, and 6% in three or more by two of them.
