@@ -1,11 +1,13 @@
 """Each router's asked and answered counts."""
 
 import json
+from threading import Thread
 
 import pyarrow.parquet as pq
 import pytest
 from typer.testing import CliRunner
 
+from hopfleet.builder.loads import Requests
 from hopfleet.cli import app
 from hopfleet.core.addresses import parse
 from hopfleet.core.errors import InputError
@@ -126,3 +128,32 @@ def test_a_shorter_per_packet_branch_is_no_drop(tmp_path):
     run = simulate(network, network.job(), tmp_path, progress=watch, progress_every_s=10)
     found = loads(Map(run.map_dir))
     assert found.asked - found.answered <= 5 and max(missed) <= 10
+
+
+def test_parts_that_are_heard_at_once_keep_their_own_vantages(tmp_path, monkeypatch):
+    class Overtaken(list):
+        """The second part's thread runs in the middle of the first's."""
+
+        def append(self, keys):
+            super().append(keys)
+            if others:
+                others[0].start()
+                started.append(others.pop())
+                started[0].join(0.5)
+
+    def hear_twice(self, hops):
+        if len(hops):
+            self._keys = Overtaken(self._keys)
+            others.append(Thread(target=hear, args=(self, hops[:1])))
+        hear(self, hops)
+        for each in started:
+            each.join()
+
+    hear, others, started = Requests.hear, [], []
+    monkeypatch.setattr(Requests, "hear", hear_twice)
+    sketch = Sketch(1, vantages=3)
+    for vantage in range(3):
+        sketch.route(vantage, 0, [1, 2, 3, 9], time=1.7e9)
+    for _ in range(60):
+        sketch.probe(0, 0, [None] * 4, time=1.7e9 + 20)
+    assert counts(sketch.build(tmp_path))[9] == (3, 3)

@@ -7,6 +7,7 @@ same place: one of the same flow and hop limit, or a refusal of that flow from n
 from collections.abc import Callable
 from itertools import pairwise
 from pathlib import Path
+from threading import Lock
 from typing import NamedTuple
 
 import numpy as np
@@ -58,6 +59,7 @@ class Requests:
     def __init__(self, book: AddressBook, job: Job) -> None:
         self._book, self._vantages = book, len(job.vantages)
         self._origins = np.append(job.targets.asn, 0)  # the last is for NO_PREFIX
+        self._adding = Lock()  # parts are heard in threads
         self._heard: list[Array] = []  # the vantages of `_keys`
         self._misses: list[tuple[Array, Array]] = []  # keys as below, and their vantages
         self._keys: list[Array] = []  # (address, millisecond, whether it answered), by part
@@ -102,9 +104,11 @@ class Requests:
             ms = (1000 * at).astype(np.int64) % (1 << _MS_BITS)
             return np.asarray((sender[answers].astype(np.int64) << _MS_BITS | ms) << 1)
 
-        self._keys.append(keys(heard, heard) | 1)
-        self._misses.append((keys(silent, twin), vantage[silent]))
-        self._heard.append(vantage[heard])
+        answers, misses = keys(heard, heard) | 1, keys(silent, twin)
+        with self._adding:
+            self._keys.append(answers)
+            self._heard.append(vantage[heard])
+            self._misses.append((misses, vantage[silent]))
 
     def _are_beyond(self, hops: pa.Table, sender: Array, expired: Array, twins: Array) -> Array:
         """Whether each twin's router has also answered its vantage nearer by, toward its origin.

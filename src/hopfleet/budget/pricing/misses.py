@@ -24,6 +24,7 @@ SUSPECT, PROBABLE = 0.1, 0.5  # chances of a router, from which on a silence is 
 # get one, since a flood may come later, or may have drowned the twins too.
 VAIN_TWINS, SILENCES_FOR_TWIN = 4, 4
 NEAREST_S = 120.0  # after which a route may have become longer
+KEPT_FADINGS = 5  # without a silence there, after which a router's ways are forgotten
 OUTAGE_S = 3.0  # without any reply to a vantage, which no bucket explains
 
 
@@ -64,6 +65,7 @@ class Misses:
         self._nameless: dict[tuple[int, int], Address] = {}  # by vantage and hop; in no footprint
         # For addresses that have missed, by way: the nearest hop that they answered, and when.
         self._nearest: dict[Address, dict[tuple[int, bytes], tuple[int, float]]] = {}
+        self._missing: dict[Address, int] = {}  # the fadings that each of those has left
         self._due: Agenda[tuple[int, Result | None]] = Agenda()  # ids, with each earlier twin
         # In two generations, by the last one's id: the silences in a row at one hop of a flow.
         self._open: tuple[dict[int, list[Request]], dict[int, list[Request]]] = ({}, {})
@@ -71,6 +73,8 @@ class Misses:
 
     def fade(self) -> None:
         self._open, self._answered = ({}, self._open[0]), ({}, self._answered[0])
+        self._nearest = {each: self._nearest[each] for each in self._missing}
+        self._missing = {each: n - 1 for each, n in self._missing.items() if n}
 
     def tick(self, now: float) -> None:
         for probe_id, twin in self._due.take_due(now):
@@ -93,7 +97,7 @@ class Misses:
             self._nameless.pop(place, None)
             if router and not is_identity(router):
                 self._nameless[place] = router
-            elif router in self._nearest and not self._is_beyond(request, router):
+            elif router in self._nearest and not self._is_nearer(request, router):
                 self._nearest[router][self._way(request)] = result.hop_limit, request.slot
         if result.outcome is Outcome.UNANSWERED:
             request.missed_at = None
@@ -166,12 +170,17 @@ class Misses:
         return request.flow.vantage, self._responder_estimate.origin(request.flow)
 
     def _is_beyond(self, request: Request, router: Address) -> bool:
+        self._nearest.setdefault(router, {})
+        self._missing[router] = KEPT_FADINGS
         if any(
             reply.responder == router and hop < request.hop_limit and not _is_refusal(reply)
             for hop, reply in request.flow.results.items()
         ):
             return True
-        heard = self._nearest.setdefault(router, {}).get(self._way(request))
+        return self._is_nearer(request, router)
+
+    def _is_nearer(self, request: Request, router: Address) -> bool:
+        heard = self._nearest[router].get(self._way(request))
         return bool(heard and heard[0] < request.hop_limit and request.slot < heard[1] + NEAREST_S)
 
     def _tell(self, request: Request, router: Address, refused: bool, is_sure: bool) -> None:
