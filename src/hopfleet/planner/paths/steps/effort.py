@@ -20,7 +20,7 @@ ARC_THRIFT, LEAST_EFFORT = 0.25, 0.55
 LINK_WORTH = 32, 8, 4, 0, 0
 PATH_WORTH = 1 / 8  # for each prefix whose paths would all list it; halved by each such router
 LIKELIER = 4  # times that, where other trees have had a branch
-SHORTCUTS = 16  # times as many searches for a way round one router, which only they can find
+SHORTCUTS = 16  # stretches that are searched in full, where a router has shown only one next hop
 STRETCH_THRIFT = 1.5  # the power of the price, as other trees' flows pass a hot router anyway
 THOROUGH = 4  # flows, from which on a search also stands for the longer stretches that it has had
 CARE = 10  # times the patience, while the routers have replies to spare
@@ -58,9 +58,10 @@ def worth(tree: Tree, arc: Arc, shared: int, prefixes: float) -> float:
     node = arc.near
     has_others = len(node.arcs) > len(tree.next[node])  # links are nearly all known
     paths = PATH_WORTH * prefixes * has_others / (1 << shared)
-    luck = min(len(node.arcs) * (1 if shared else SHORTCUTS) / (node.searches + 0.5), 1)
-    relief = 1 if shared else min(_price([arc]), CARE)
-    return (LINK_WORTH[shared] * relief + paths) * luck * (LIKELIER if arc.twins else 1)
+    links, ways = LINK_WORTH[shared], len(node.arcs)
+    if not shared and ways == 1:  # any way round its one next hop is a link that nothing else shows
+        return links * min(_price([arc]), CARE) * min(SHORTCUTS / (node.searches + 0.5), 1)
+    return (links + paths) * min(ways / (node.searches + 0.5), 1) * (LIKELIER if arc.twins else 1)
 
 
 def doubted_sides(tree: Tree, arc: Arc) -> list[Arc]:
