@@ -56,6 +56,7 @@ Each entry gives a problem, the options that were tried, and their figures at th
 - [Hubs that hide their ingress](paths/brackets.md)
 - [Publishing only the links that the packets prove](paths/proving-links.md)
 - [Sparing the hubs](paths/sparing-hubs.md)
+- [Searching each stretch once](paths/searching-stretches.md)
 - [Silent hops that are not there](paths/silent-hops.md)
 - [A silence stands where the vantage's own results place it](paths/placing-silences.md)
 - [Optional work gets an allowance](paths/allowances.md)
