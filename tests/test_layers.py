@@ -34,7 +34,7 @@ LAYERS = [
 ]
 DEPTH = {package: depth for depth, layer in enumerate(LAYERS) for package in layer}
 # The same within the planner. Its other modules lie below all of these.
-PLANNER = "survey mapping checks paths allowance forecasting model last_hops"
+PLANNER = "survey mapping checks paths forecasting model last_hops"
 SANS_IO = {"shard", "monitor", "evidence", "planner", "budget", "aliases"}
 IO_MODULES = {"asyncio", "datetime", "select", "socket", "subprocess", "threading", "time"}
 

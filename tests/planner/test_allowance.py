@@ -2,8 +2,9 @@
 
 import pytest
 
-from hopfleet.planner.allowance import Allowance, RouterCredit
+from hopfleet.planner.allowance import Allowance
 from hopfleet.planner.model.graph import Graph
+from hopfleet.planner.model.router_credit import RouterCredit
 from hopfleet.planner.paths.steps.loops import turn_back
 from hopfleet.planner.paths.steps.search import Search
 from tests.planner.test_rare_ways import draw, planted

@@ -10,7 +10,6 @@ from collections import Counter
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import LimitKind
-from hopfleet.planner.model.graph import Graph
 from hopfleet.planner.probing import Prober
 
 # Of the hottest router's load: from which on a router gets no optional probe, and that one step of
@@ -19,10 +18,6 @@ SHARE, STEP_SHARE = 0.5, 0.1
 # The least that those come to. A round's round trips and timeouts take longer anyway.
 LEAST_LOAD_S, LEAST_STEP_LOAD_S = 90.0, 30.0
 LEAST_SEARCH_LOAD_S = 180.0  # for steps that find links, of which a small map can spare few
-# A router that so many of a shard's classes cross serves other networks. Its credit is so many
-# seconds of replies for each of its links, however hot another router is.
-TRANSIT_TREES, LINK_S = 16, 2.0
-RECOUNT = 1.1  # the growth of its load, after which its links are counted again
 
 # For each step of a block. The second lets a small block have all its prefixes checked closely.
 PREFIX_PROBES, BLOCK_PROBES = 4, 512
@@ -43,33 +38,14 @@ def can_give(prober: Prober, router: Address) -> bool:
     return prober.heat(router) <= NEARLY_HOTTEST or prober.load_s(router) <= LEAST_LOAD_S
 
 
-class RouterCredit:
-    """What the whole fleet may draw from each router before optional steps leave it alone.
+class Room:
+    """Which routers optional steps must leave alone, by the hottest router's load."""
 
-    Loads come from the keeper and links from all shards, so no shard keeps an account.
-    """
-
-    def __init__(self, prober: Prober, graph: Graph) -> None:
-        self._prober, self._graph = prober, graph
-        self._credits_s: dict[Address, tuple[float, float]] = {}  # and the load until a recount
+    def __init__(self, prober: Prober) -> None:
+        self._prober = prober
 
     def heat(self, router: Address) -> float:
-        """`SHARE` when its credit is spent, and from there on to 1 as it nears the hottest router.
-        Any of its addresses names it."""
-        heat = self._prober.heat(router)
-        if not (heat and (at := self._graph.interfaces.get(router))):
-            return heat
-        load_s = self._prober.load_s(router)
-        credit_s, until_s = self._credits_s.get(at.identity, (math.inf, 0.0))
-        if load_s > until_s:
-            nodes = {each.node for each in self._graph.alike(at)}
-            credit_s = math.inf
-            if sum([node.trees for node in nodes]) > TRANSIT_TREES:
-                fars = {far for node in nodes for k in node.arcs.values() for far in k.interfaces}
-                links = len(fars) + sum([len(node.interfaces) for node in nodes])
-                credit_s = max(LINK_S * links, LEAST_LOAD_S)
-            self._credits_s[at.identity] = credit_s, RECOUNT * load_s
-        return max(heat, min(SHARE * load_s / credit_s, SHARE + (1 - SHARE) * heat))
+        return self._prober.heat(router)
 
     def has_room(self, router: Address, least_s: float = LEAST_LOAD_S) -> bool:
         """Whether it may be asked an optional probe."""
@@ -87,10 +63,10 @@ class Allowance:
         prober: Prober,
         prefixes: int,
         rate: float = math.inf,
-        credit: RouterCredit | None = None,
+        credit: Room | None = None,
     ) -> None:
         self._prober, self._prefixes, self._rate = prober, prefixes, rate
-        self._credit = credit or RouterCredit(prober, Graph(0, ()))
+        self._credit = credit or Room(prober)
         self._sent: Counter[str] = Counter()
         self._drawn: Counter[tuple[str, Address]] = Counter()
         probes = (BLOCK_PROBES + PREFIX_PROBES * prefixes) * min(rate / USUAL_RATE, 1) ** 2

@@ -14,7 +14,7 @@ from hopfleet.core.job import Job
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Future, Group, Task
 from hopfleet.planner import constants
-from hopfleet.planner.allowance import LEAST_SEARCH_LOAD_S, USUAL_RATE, Allowance, RouterCredit
+from hopfleet.planner.allowance import LEAST_SEARCH_LOAD_S, USUAL_RATE, Allowance
 from hopfleet.planner.forecasting.forecast import Forecast
 from hopfleet.planner.forecasting.stretches import Stretches
 from hopfleet.planner.last_hops.vantages import Vantages
@@ -22,6 +22,7 @@ from hopfleet.planner.model.counts import Counts
 from hopfleet.planner.model.graph import Arc, Graph, Interface, Link, Node
 from hopfleet.planner.model.last_graph import LastGraph
 from hopfleet.planner.model.last_trees import last_tree
+from hopfleet.planner.model.router_credit import RouterCredit
 from hopfleet.planner.model.tree import Destination, Evidence, Place, Tree
 from hopfleet.planner.paths.tracing.proving import Pair, Proving, router_of
 from hopfleet.planner.paths.tracing.recurring import Recurring
