@@ -8,7 +8,7 @@ import pytest
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Hashed, Source
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
-from tests.support.known import bounded, known_issue
+from tests.support.known import known_issue
 from tests.support.lab import tiny
 from tests.support.scripted import Round, Script
 
@@ -62,16 +62,15 @@ def test_a_hot_router_that_answers_from_its_egress_shows_its_links(tmp_path):
     assert result.score.links.recall.share > 0.99
 
 
-@bounded("A bundle that few pairs cross", today=9)
-def test_bundles_that_one_pair_each_crosses_are_found(tmp_path, most):
-    """There are so many that no round meets them all by chance."""
+def test_bundles_that_one_pair_each_crosses_are_found(tmp_path):
+    """No round meets them all by chance. One may be missed, with the link that leads to it."""
     drawing = Drawing(32)
     for n in range(14):
         drawing.link(f"core pop{n}").sites("up# side# pop# edge#", targets=1)
         drawing.widen(f"side{n} pop{n}", 8)
     network = drawing.network()
     recall = Round(network, network.job(), tmp_path).score.links.recall
-    assert recall.share >= 0.99 or recall.whole - recall.part <= most
+    assert recall.share >= 0.99 or recall.whole - recall.part <= 9
 
 
 @pytest.mark.parametrize("crash_s", [None, 30])
