@@ -85,6 +85,7 @@ Each entry gives a problem, the options that were tried, and their figures at th
 
 ## Time and scale
 
+- [Rounds of earlier releases](speed/earlier-rounds.md)
 - [What the first fixes after 0.4.0 cost](speed/cost-of-the-first-fixes.md)
 - [The baseline](speed/baseline.md)
 - [The planner's critical path](speed/critical-path.md)

@@ -74,4 +74,60 @@ Per cent of the machines' cores over those 58 minutes. Sending is the kernel's t
 The audit of the cancelled map found no false last hop, link or alias, and 4 false silent hops in wrongly inferred paths. The largest last hop had given 2.2 replies a prefix.
 Of the traced targets, 0.15% were `likely`, and all of those were right. Such loops are now settled by probes or else `ambiguous`, which may cost a large round its gate of 99.9%.
 
-The phases' ends and the long tail still need a round that ends. These machines cannot give a round that counts, unless the emulator gets cores that nobody else uses.
+These machines cannot give a round that counts, unless the emulator gets cores that nobody else uses.
+
+## 400,000 prefixes, after the first cuts
+
+This is the largest round whose phases ended: 600 agents and a fifth of the prefixes, at 46a7f0bc on 20 cores of one machine. [The manual](../../docs/performance.md) has its command and its map's scores.
+Eleven shards stand for the machines. It ran once. Three tries before it, on the same seed, were stopped:
+
+| try | stopped after | done | what held it |
+|---|--:|--:|---|
+| e7562cce | 17 min | 41% | [false policers](../bugs/wrong-forecasts-passed-for-a-policer.md) at 32 vantages |
+| af699134 | 14 min | 47% | [a false pool and tests of limits](../bugs/uneven-branches-passed-for-drops.md) |
+| 0c653267 | 16 min | 51% | [20 first probes a second](../budget/filling-the-share.md) toward each tree's prefix. The fourth try reached 51% in 7 minutes |
+
+| | minutes | how it is counted |
+|---|--:|---|
+| half, 90% and 98% of its 23.45M probes | 5.6, 15.8, 20.9 | |
+| the round | over 40 | cancelled, with five prefixes left. Building the map took 1.1 more |
+| the limit of any system | 0.7 | 4,000 prefixes behind one last hop, at 100 replies a second |
+| at the default share | 1.3 | the same at 50 |
+| for the probes that it sent: hubs | 10.3 | the hottest router's 30,800 replies, at 50 a second |
+| for the probes that it sent: cores | 14.4 | 289 core-minutes without the emulator, over 20 cores |
+
+A shard has finished a phase when it has sent 99% of that phase's probes.
+
+| phase | probes, M | half of the shards, min | 90% | the last | why it was last |
+|---|--:|--:|--:|--:|---|
+| last hops | 6.9 | 13.7 | 16.8 | 17.0 | more work, in one queue: the largest origin's routers shared one family's 50 slots a second |
+| spanning | 3.8 | 14.4 | 20.5 | 23.1 | waiting. All shards stood idle together twice between minutes 14 and 20, while that queue was the only long one |
+| searches | 3.3 | 19.9 | 21.1 | 21.6 | they follow spanning. The last had the largest origin |
+| membership | 1.7 | 20.2 | 20.5 | 22.6 | the same |
+| proofs | 2.4 | 21.9 | 22.4 | 27.1 | the same shard, and the proofs that are owed at the close |
+| aliases | 1.1 | | | 16.1 | one shard sends them all |
+| rechecks | 1.4 | 23.3 | 30.3 | 32.6 | a fault of design: [tries for rare branches](../bugs/rare-branch-tries-held-a-large-round.md), and a few prefixes that were traced again |
+| all | 23.5 | 21.9 | 27.1 | 27.6 | |
+
+| one request | typical | slowest 1% |
+|---|--:|--:|
+| a shard's booking at the keeper | under 10 ms | 0.1 to 0.2 s |
+| saving a result | 0.3 to 0.5 s | 0.5 to 1 s |
+| a link's way to the other shards | 0.5 to 0.75 s | 0.75 to 1 s |
+
+Per cent of a core, in the first 27.1 minutes. Sending is the kernel's time. Nothing waited for a disk.
+
+| processes | computing | sending | ready, without a core | otherwise waiting for | core-minutes in all | µs a probe |
+|---|--:|--:|--:|---|--:|--:|
+| each of 11 shards | 40 to 52 | 1 | 8 | slots | 150, with the alias shard | 384 |
+| 600 agents together | 219 | 71 | 360 | leases | 84 | 216 |
+| each replica | 20 to 23 | 10 | 21 | messages | 33 | 84 |
+| the keeper; its helper | 31; 20 | 3; 0 | 14; 6 | bookings | 18 | 46 |
+
+Probes waited 53M seconds in all: 43% at families' accounts, 22% in streams, 8% at trials, 6% each at vicinities and slow starts, and **5% for a router's own slots**.
+
+**So the machines mostly waited, and for accounts that stand in for routers.** Cores were full only in the first minutes. What stands in the way, in order:
+
+1. **Families.** One held 9,000 to 21,000 claims for a quarter of an hour. 614a5f85 narrows its mark-up, and has not run at this size. A test of a pool also holds its members' whole families, at 3 to 5 a second for a minute or two.
+2. **The close.** The last 2% of the probes took half of the time. The main cause is mended, but repairs of single prefixes ran on until minute 40 too.
+3. **CPU at full size.** Five times these probes would need some 1,400 core-minutes.
