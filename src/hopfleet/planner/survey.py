@@ -252,6 +252,7 @@ class Survey:
         if (until := self._prober.now - READ_S) >= self._read_at:
             self._strays.read(hops := pa.concat_tables(self._unread).combine_chunks())
             self._neighbours.read(hops)
+            self._lacking.adopt(hops)
             hops = originals(hops)
             self._unread, self._read_at = [_NO_HOPS], self._prober.now
             self._rechecks.read(hops, until)

@@ -46,13 +46,24 @@ class LackingProofs:
     def read(self, hops: pa.Table) -> None:
         """Take further results."""
         counts = pc.field("responder").is_valid() & (pc.field("purpose") != Purpose.SAMPLE.value)
-        replies = hops.filter(counts & (pc.field("step") != "prove"))
+        replies = hops.filter(counts & ~pc.field("step").isin(["prove"]))
         self._replies = pa.concat_tables([self._replies, replies])
         self._unread += len(replies)
         if self._unread >= ROWS_AT_ONCE or self._prober.now > self._read_at + READ_S:
             self._start_reading()
         if self._fresh and self._proofs.is_idle:
             self._proofs.start(self._prove_ripe())
+
+    def adopt(self, hops: pa.Table) -> None:
+        """Take the replies to an earlier owner's probes, which name no prefix and no step. One may
+        show a link together with a reply that the earlier owner has saved."""
+        if orphans := hops.filter(pc.field("step").is_null()):
+            rows = pc.index_in(orphans["target"], self._replies["target"].combine_chunks())
+            place, prefix = (
+                hops.schema.get_field_index("prefix"),
+                self._replies["prefix"].take(rows),
+            )
+            self.read(orphans.set_column(place, hops.field(place), prefix).filter(rows.is_valid()))
 
     async def send(self) -> None:
         """For all the results so far."""
