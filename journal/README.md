@@ -81,6 +81,8 @@ Each entry gives a problem, the options that were tried, and their figures at th
 - [Finding and naming changes between rounds](changes/monitoring.md)
 - [Where events are numbered and kept](changes/events.md)
 - [Answering a live trace into silence](changes/provisional-ends.md)
+- [Telling loss from a limit on replies](changes/loss.md)
+- [Names, slow links and planned work](changes/maintenance.md)
 - [Rejected ideas](rejected/warm-rounds.md)
 
 ## Time and scale

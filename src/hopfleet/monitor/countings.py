@@ -1,5 +1,6 @@
 """Asks the responders of a watched flow in turns, for a tally."""
 
+import math
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
@@ -22,6 +23,7 @@ from hopfleet.planner.probing import Flow
 
 TURN_S = 1.25  # slower than the one error a second that Linux allows each source
 MOST_OUT = 3  # of one hop's probes; more would only queue for a tight router
+MOST_PART = 0.125  # of a router's rate; four tallies then keep to half of it
 TAIL = 3  # responders
 SECONDS = 12  # flows of each kind that are tried as the second witness
 
@@ -87,6 +89,11 @@ class Counting:
         self._seconds, self._out = self._draw_seconds(), Counter[int]()
         self.second: Flow | None = None
         self._has_strayed = False
+        ids = {hop: id for hop in way.routers if (id := way.course.ids[hop]) != NONE}
+        self._every = {  # so many turns
+            hop: math.ceil(1 / (MOST_PART * TURN_S * gate.baseline.rate[id]))
+            for hop, id in ids.items()
+        }
 
     async def turn(self, hops: Iterable[int], seeks_second: bool = False) -> None:
         """In a new order each time, so that a limit on the way back strikes all alike."""
@@ -96,7 +103,7 @@ class Counting:
         order = self._random.permutation([*hops, *[SECOND] * bool(self.second)]).tolist()
         began = self._prober.now
         for n, hop in enumerate(order, 1):
-            if self._out[hop] < MOST_OUT:
+            if self._out[hop] < MOST_OUT and (self._turn - 1) % self._every.get(hop, 1) == 0:
                 self._out[hop] += 1
                 ask = self._ask_second if hop == SECOND else self._ask
                 self._prober.tasks.spawn(ask(self._turn, hop))
