@@ -36,6 +36,10 @@ def test_flows_that_look_for_an_earlier_turn_go_together():
 
 @pytest.mark.parametrize("draw", [loop, may_have_turned, reads_in_two_ways])
 def test_further_prefixes_share_a_loops_reading(draw):
-    few, many = (Count(draw(prefixes).network()) for prefixes in (20, 60))
-    assert not many.wrong() and not many.misplaced()
-    assert (many.probes - few.probes) / 40 < 50
+    """Over several seeds, since the flows decide how many ways in are read."""
+    further = []
+    for seed in range(8):
+        few, many = (Count(draw(prefixes).network(), seed=seed) for prefixes in (20, 60))
+        assert not many.wrong() and not many.misplaced()
+        further.append((many.probes - few.probes) / 40)
+    assert sum(further) / len(further) < 50
