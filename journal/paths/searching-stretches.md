@@ -77,6 +77,7 @@ A link that a crowded balancer leaves out is now wrong for the tails as well as 
 | change | gain |
 |---|---|
 | A tail stops tying an entrance once a flow has met what follows it | 5,000 probes became 1,100, on two networks of one shape |
+| Addresses that share four next routers make one node, though each lacks another. With fewer flows, a drawn balancer had fallen into pieces | 0.4 points of branches on one map of eight, for 0.1 of paths |
 | At most two flows at once go to the target's own address, where probes take turns | not measured; simulated `small` rounds had waited 28 to 194 s there |
 | A warm round fetches a known fork again only for trees with 32 times as many paths | that step: 7,200 probes to 4,200, for 0.2 points of branches |
 

@@ -35,6 +35,7 @@ LEAST_OVERLAP = 3  # vantages that would have seen both addresses, were they not
 LEAST_VIEWERS = 4  # of two reply sources together; in a smaller fleet all, with that many flows
 LEAST_REPLIES = 12  # to each viewer, of which a balancer would have drawn some from the other
 SURE_WAYS_OUT = 6  # in common, beyond which more make two reply sources no surer
+MANY_WAYS_OUT = 4  # in common and by the same addresses, which two routers seldom have
 LEAST_ALIASES = 3  # before one set of links, for it to be all that their router has
 
 _ID_HABITS = Signals.COUNTER | Signals.RANDOM_IDS
@@ -71,7 +72,10 @@ def find_nodes(index: ix.Index, identity: Array, ends: Array, views: Array) -> A
     router = _joined(kinds.router, a[is_ingress], b[is_ingress])
     generous = _joined(generous, np.arange(len(router)), identity)
     a, b = _alike(router[near], far, generous, (gap == 0) & np.isin(far, after))
-    agree = ~_are_routed_apart(index, router, generous, a, b)
+    # A search sends few flows by each way in, so each may lack one of many next hops.
+    ways_out = distinct(ix.pair_key(router[near], generous[far])[gap == 0])
+    agree = _in_common(ways_out, a, b) >= MANY_WAYS_OUT
+    agree |= ~_are_routed_apart(index, router, generous, a, b)
     # Last hops stay apart. Two that one tree ends at may each serve prefixes of their own too.
     router = _joined(router, a[agree], b[agree])
 
