@@ -126,6 +126,17 @@ def test_the_trees_probes_do_not_outweigh_the_pairs_own_replies(sketch, tmp_path
     assert silence(sketch, tmp_path / "its own") == "*"
 
 
+def test_beside_an_open_branch_only_the_pairs_own_results_place_a_silence(sketch, tmp_path):
+    """The branch through 40 and 60 is not known to its end, and may be the member's only way."""
+    sketch.probe(0, 0, [1, 2, 4, None, 6])
+    sketch.probe(1, 0, [11, 4, 40, 60])
+    sketch.link([4, 40, 60])
+    assert silence(sketch, tmp_path / "a member") == "?"
+    assert silence(sketch, tmp_path / "the tree's prefix", prefix=0) == "*"
+    sketch.probe(0, 1, [1, 2, 4, None, 6])
+    assert silence(sketch, tmp_path / "its own") == "*"
+
+
 def test_a_pair_that_skips_a_router_is_no_way_in():
     doubts = [ix.DOUBTS.index(why) for why in ("expired", None)]
     links = ix.Links(*np.array([[0, 0], [1, 1], [0, 1], doubts]))

@@ -9,6 +9,7 @@ typedef struct {
     List listed;   /* those, and the vantage's other replies that the path shows */
     List disputed; /* as in `Graph` */
     Columns planned; /* at which the reference path is silent; a walk has weighed those distances */
+    Columns contested; /* silent ones at which a router answers on an open branch */
 } Listing;
 
 static inline Columns from_on(int column) { return ~span(0, column); }
@@ -207,6 +208,8 @@ static Silences judge_silences(const Listing *path, const Results results[3]) {
         against |= dead & unreached;
     sure &= ~(dead & unreached);
     Columns placed = silent & sure & first & own->shown; /* the rest are as right as its tree */
+    /* Such a branch may be the way of the members, if their tree's prefix is of another class. */
+    Columns contested = path->contested & ~sure & from_on(1);
     Columns later = in_later_turns(path, results, path->p->tree);
     sure |= (tree->placed | (tree->missed & inner)) & ~(against | later);
     against |= astray(path, tree->heard) | answered | (dead & unreached);
@@ -219,5 +222,5 @@ static Silences judge_silences(const Listing *path, const Results results[3]) {
     if (doubted && !is_shifted(path, tree->heard) && !is_shifted(path, base->heard))
         doubted &= against | disputed(path) | dead | ~path->planned |
                    (bypassed & rivalled(path, path->listed));
-    return (Silences){missed & first, placed, doubted};
+    return (Silences){missed & first, placed, doubted | contested};
 }

@@ -58,9 +58,33 @@ static const Flow *choose(const Graph *graph, Flow **flows, int least) {
     return chosen;
 }
 
+/* By place: whether a way on to an end is known. */
+static bool *leading_to_an_end(const Graph *graph) {
+    bool *leads = ZEROED(bool, graph->nodes.count);
+    for (int place = 0; place < graph->nodes.count; place++) leads[place] = is_end(graph, place);
+    for (bool has_changed = true; has_changed;) {
+        has_changed = false;
+        for (const Edge *edge = graph->edges; edge < graph->edges + graph->count; edge++)
+            if (leads[edge->far] && !leads[edge->near]) leads[edge->near] = has_changed = true;
+    }
+    return leads;
+}
+
+/* The silent cells at which a router answers on an *open* branch: one that is not known to its end,
+   and so could not be listed. */
+static Columns beside_open_branches(const Graph *graph, Flow **flows, const Cells *cells) {
+    Columns found = 0;
+    bool *leads = leading_to_an_end(graph);
+    for (int column = 0; column < cells->length; column++)
+        for (const Flow *flow = flows[column + 1]; flow; flow = flow->next)
+            if (cells->at[column] == SILENT && !leads[flow->place]) found |= just(column);
+    return found;
+}
+
 /* Replaces the reference path by the listed flow, and returns the sightings of all flows up to its end. A
    graph with a cycle, or without a whole flow, leaves the reference path alone. */
-static List lay_out(const Graph *graph, const Results results[3], int least, Cells *cells) {
+static List lay_out(const Graph *graph, const Results results[3], int least, Cells *cells,
+                    Columns *contested) {
     Flow start = {0}, *flows[WIDTH + 1] = {&start};
     List met = {0};
     for (int hop = 0; hop < WIDTH && graph->count; hop++)
@@ -76,6 +100,7 @@ static List lay_out(const Graph *graph, const Results results[3], int least, Cel
     pad(cells, flow->hop, SILENT);
     for (; flow->hop; flow = flow->before)
         cells->at[flow->hop - 1] = graph->addresses.at[flow->edge->addresses.start];
+    if (passes(cells, SILENT)) *contested = beside_open_branches(graph, flows, cells);
     KEEP(sighting, met, HIGH(sighting) < cells->length);
     return met;
 }

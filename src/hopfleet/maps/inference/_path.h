@@ -156,6 +156,7 @@ static Path list_hops(const Pair *p, const Cells *reference_path, const Graph *g
     Results results[3] = {listen_toward(p, p->own), listen_toward(p, p->tree)};
     Results *own = &(Results){results[OWN].heard, results[OWN].vague};
     List branches = {0};
+    Columns contested = 0;
     /* A loop's replies may be from a later turn, and the first release's paths are one flow. */
     int furthest = p->loops || !has_branches(p->ix) ? 0 : furthest_hop(own->heard);
     bool is_traced = follow_trace(p, cells, is_published);
@@ -165,7 +166,7 @@ static Path list_hops(const Pair *p, const Cells *reference_path, const Graph *g
         own->heard = of_this_flow(graph, cells, is_whole, own->heard);
         own->vague = of_this_flow(graph, cells, is_whole, own->vague);
     } else {
-        List masked = lay_out(graph, results, furthest, cells);
+        List masked = lay_out(graph, results, furthest, cells, &contested);
         EACH(met, masked) push(&branches, KEY(HIGH(met), unmask(p, LOW(met))));
         KEEP(met, branches, met >= 0);
         unmask_cells(p, cells);
@@ -188,6 +189,7 @@ static Path list_hops(const Pair *p, const Cells *reference_path, const Graph *g
         extend(&branches, merged);
         Listing listing = {p, cells, sightings_in(cells, branches), sightings_in(cells, extra)};
         if (!is_traced) listing.disputed = graph->disputed;
+        listing.contested = contested;
         SILENCES(column, is_traced ? cells : reference_path) listing.planned |= just(column);
         Silences found = judge_silences(&listing, results);
         path.placed = found.placed;
