@@ -42,14 +42,18 @@ def test_a_refusal_by_the_same_router_bears_none_out():
 @pytest.mark.parametrize(("router", "repeats"), [(5, 1), (3, 4 * REFUTING)])
 def test_one_repeat_bears_equal_replies_out_but_each_is_refuted_by_itself(router, repeats):
     found = {"outcome": Outcome.TIME_EXCEEDED, "responder": parse(ip(5))}
-    assert len(sent_after(0, 7, router, "census", lambda *_: found, flows=4)) == repeats
+    assert len(sent_after(0, 7, router, "census", lambda *_: found, flows=range(4))) == repeats
 
 
-def sent_after(vantage, hop, router, step, answer=None, flows=1):
+def test_a_probe_that_drew_many_is_refuted_once():
+    assert len(sent_after(0, 7, 3, RECHECK, flows=[0] * 50)) == REFUTING
+
+
+def sent_after(vantage, hop, router, step, answer=None, flows=(0,)):
     sketch, way = Sketch(), " ".join(map(ip, PATH))
     sketch.route(0, 0, PATH, time=0.0, step="span")
     sketch.hop(1, 0, 5, 50, time=0.0, step="census")
-    for flow in range(flows):
+    for flow in flows:
         sketch.hop(vantage, 0, hop, router, flow=flow, time=0.0, step=step)
     prober, tracer, _ = planted(lambda _: way, way, vantages=2)
     tracer.proving.follow([(parse(ip(k)), parse(ip(k + 1)), 0, False) for k in PATH[:-1]])

@@ -77,7 +77,9 @@ class Strays:
 
     async def _ask_all(self, alike: list[Sent]) -> None:
         """One speaks for a vantage's equal replies on the way to one last hop."""
-        first, *others = sorted(alike, key=lambda sent: sent.time)
+        # One probe may have drawn hundreds, and the repeats that refute its last refute them all.
+        by_time = sorted(alike, key=lambda sent: sent.time)
+        first, *others = {(sent.target, sent.flow): sent for sent in by_time}.values()
         if not await self._ask(first):
             width = min(len(others), constants.LARGE_BLOCK)
             await self._tracer.tasks.each(others, self._ask, width)
