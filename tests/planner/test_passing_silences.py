@@ -103,7 +103,7 @@ def test_a_silence_that_only_such_a_vantage_passes_is_unknown(play):
 
 def test_a_cancel_costs_a_path_only_the_silence_that_has_yet_to_last(tmp_path):
     network = (drawing := drawn().set("b#", silent=True)).network()
-    result = Round(network, network.job(), tmp_path, drawing.names, limit_s=50)
+    result = Round(network, network.job(), tmp_path, drawing.names, limit_s=40)
     assert result.path() == "gw0 up0 core hub far a0 ? c0 edge0"
     assert not result.run.manifest.missing.vantages
 

@@ -4,6 +4,7 @@ import zlib
 
 import pytest
 
+from hopfleet.evidence.outages import OUTAGE_S
 from hopfleet.lab.emulator import Routers
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.planner.model.tree import Evidence
@@ -12,7 +13,6 @@ from hopfleet.planner.paths.steps.checks import check_steps
 from hopfleet.planner.paths.steps.loops import turn_back
 from hopfleet.planner.paths.steps.search import Search
 from hopfleet.planner.paths.tracing.leads import Leads
-from hopfleet.planner.paths.tracing.proving import Proving
 from tests.planner.test_chains import VANTAGES, bench
 from tests.planner.test_checks import links
 from tests.support.instant import address
@@ -75,14 +75,16 @@ def test_a_silence_on_one_of_several_branches_is_asked_for_until_it_is_met():
 def test_a_router_that_was_overdrawn_all_through_a_proof_makes_no_gap(tmp_path, monkeypatch):
     drawing = Drawing().sites("core a tight b agg# edge#", 4)
     network, [tight], draft = drawing.network(), drawing.routers("tight"), Routers.draft
-    is_calm, finish = [], Proving.finish
+    times = []
 
     def overdrawn(self, *probe):
         answer = draft(self, *probe)
-        return answer if is_calm or not answer or answer.router != tight else None
+        if not answer or answer.router != tight or not probe[-1]:  # the audit asks at time 0
+            return answer
+        times.append(probe[-1])
+        return answer if times[-1] > times[0] + OUTAGE_S - 2 else None
 
     monkeypatch.setattr(Routers, "draft", overdrawn)
-    monkeypatch.setattr(Proving, "finish", lambda self: is_calm.append(True) or finish(self))
     result = Round(network, network.job(), tmp_path, drawing.names)
     assert {"a tight", "tight b"} <= result.links()
     assert result.score.false_silent_hops == 0
