@@ -50,6 +50,16 @@ def test_a_tree_whose_flows_keep_to_one_side_lacks_the_other(sketch, tmp_path, f
     assert path_of(sketch.build(tmp_path), 1, 1) == path
 
 
+@known_issue("A branch of a very wide fork")
+def test_a_tree_with_few_flows_lacks_one_of_twelve_sides(sketch, tmp_path):
+    one_router(sketch, 50, *range(52, 62))
+    sides = [[1, 2, 20 + n, 50 + n, 6] for n in range(12)]
+    measure(sketch, 0, *sides)
+    measure(sketch, 1, *sides[1:])
+    sketch.join(1, 1, [11, 2])
+    assert "20" not in path_of(sketch.build(tmp_path), 1, 1).split()[2].split("|")
+
+
 @pytest.mark.parametrize(
     ("flows", "path"),
     [

@@ -13,7 +13,6 @@ from hopfleet.planner.mapping.origin import Origin
 from hopfleet.planner.paths.membership import Comparison, places
 from tests.planner.test_origins import rows
 from tests.planner.test_path_ends import play
-from tests.support.known import bounded
 from tests.support.maps import Sketch, path_of
 
 
@@ -63,14 +62,8 @@ def test_a_prefix_lists_only_its_own_branches_of_a_wide_fork(tmp_path, seed):
     assert not foreign_branches(tmp_path, seed, 6)
 
 
-@pytest.fixture(scope="module")
-def wrong_of_ten_rounds(tmp_path_factory):
-    return [n for n in range(10) if foreign_branches(tmp_path_factory.mktemp("fork"), n, 12)]
-
-
-@bounded("A branch of a very wide fork", 1)
-def test_a_prefix_lists_only_its_own_of_twelve_branches(wrong_of_ten_rounds, most):
-    assert len(wrong_of_ten_rounds) <= most
+def test_a_prefix_seldom_lists_more_than_its_own_of_twelve_branches(tmp_path):
+    assert sum(bool(foreign_branches(tmp_path / str(n), n, 12)) for n in range(10)) <= 1
 
 
 @pytest.mark.parametrize("most", [allowance.BLOCK_PROBES, 0])
