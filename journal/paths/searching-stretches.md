@@ -36,8 +36,12 @@ One run each, with the same builder. Seed 41 of `hubs` was used to tune the seco
 | after | 45k | 494 | 99.48 | 97.6 | 93.7 |
 | `origins` 41, before | 118k | 1,006 | 100 | 99.3 | 97.8 |
 | after | 53k | 562 | 99.86 | 99.5 | 95.5 |
+| a cut of `small` 8112, mean of five draws, before | 43k | 1,271 | 100 | 99.6 | 98.3 |
+| after | 25k | 961 | 99.86 | 99.5 | 97.6 |
 
-The aim was a third of the probes and a fifth of the hubs' load. **These networks reach only about half of each.** The rest is mostly new arcs, and flows that go astray on the way to them.
+One simulated round of that last network had only 98.3% of its links: one way into a router that answers from its egress was not paired with 15 of its ways out.
+
+The aim was a third of the probes and a fifth of the hubs' load. **These networks reach about half of the probes, and 56 to 76% of that load.** The rest is mostly new arcs, and flows that go astray on the way to them.
 The part that was cut grows with the classes, so a full-size round should gain more. None has run.
 
 ## How few flows will do
