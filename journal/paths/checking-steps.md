@@ -38,7 +38,8 @@ From there it follows the checks at that router, so they die out where they hold
 The counts at routers began empty, and had 132 trees where a shard has 900.
 
 Those runs used an earlier form of the benchmark, and priced checks by the hottest router alone. As it stands, on `--seed 7`, which nothing was tuned on, checks take 3.1M probes and 5,300 replies at a hub, and spanning 16.1M and 19,900.
-98.96% of the reference paths are right. The old rule was not run on that seed. A real round of 400,000 prefixes sent 0.38M checks among 22M probes.
+98.96% of the reference paths are right. The old rule was not run on that seed. A real round of 400,000 prefixes sent 0.38M checks among 23M probes.
+**Only 96.6% of its paths were right.** It still priced walks by [the credit](router-credit.md), which costs 0.7 points here, and no large round has run since. If that was not the cause, raise `PREFIX_WORTH` first.
 
 A tree counts for 16 prefixes at least. Without that, a drawn network with origins of four had a wrong step in one run of ten.
 

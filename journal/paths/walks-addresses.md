@@ -25,7 +25,6 @@ The census and the calendar changed between those two, so this change's part is 
 ## A tree's first walk
 
 All others wait for it, and where no tree has been it asked hop after hop. It now takes the census's flow, asks the last hop, and if that answers, all nearer hops at once.
-And a tree begins at its origin's first dark end too, not only at one that answers.
 
 | `small` 12, one run each | a tree's seconds: median, worst | half of the trees are spanned, s after the first began | spanning probes |
 |---|--:|--:|--:|
@@ -34,3 +33,6 @@ And a tree begins at its origin's first dark end too, not only at one that answe
 | and then all other walks together, 256 in a shard | 24, 44 | 35 | 4,894 |
 
 What is left is queueing behind the census, at routers that have not yet earned their rate.
+
+In all three runs a tree began at its origin's first dark end too, and not only at one that answers. **That was taken back.** A last hop that refuses after 18 s seems dark at first.
+With such routers at one reply a second, eight seeds then took 443 to 594 s, and 350 to 551 s without it.

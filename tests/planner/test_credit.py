@@ -65,7 +65,8 @@ def test_a_block_without_credit_still_gets_its_ends(tmp_path, cut):
     cut(20)
     result = play(Drawing().sites("core a b c edge#", 2), tmp_path)
     assert result.score.targets.last_hops.share == 1
-    assert result.run.manifest.partial and "?" in result.path()
+    paths = [result.path(vantage) for vantage in range(3)]  # the credit lasts for about one
+    assert result.run.manifest.partial and any("?" in path for path in paths)
 
 
 def test_a_takeover_refills_nothing(tmp_path, cut):

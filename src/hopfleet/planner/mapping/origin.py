@@ -234,7 +234,8 @@ class Origin:
         if (leader := self._first_leader) is not None and leader not in self._ends:
             return False
         is_fit = leader is not None and self._unfitness(leader) <= 1
-        return is_fit or bool(self._fit) or len(self._ends) >= constants.FIRST_ENDS
+        is_answered = any(self._unfitness(prefix) == 0 for prefix in self._ends)
+        return is_fit or is_answered or len(self._ends) >= constants.FIRST_ENDS
 
     def _recall(self, ended: list[int]) -> None:
         for prefix in ended:
