@@ -25,3 +25,8 @@ Tried: the same for any branch that answers at that hop. Of 40,000 paths of a ma
 
 ## Cost
 On that large map 239 paths have an unknown hop, for 215: at most 0.06 points. Five tiny maps lost 1, 2, 0, 0 and 0 right paths of 7,200.
+
+## What remains
+This does not mend the case in which [a true branch vouches for a false one's silence](silences-of-a-missed-class.md). At fd114805, `small` seed 86 with
+`agents=120 prefixes=6000 origins=2 routers=1200 answering=0.95 looping=0 unreachable=0.01 largest_last_hop=0.1` passed its audit, but 40,000 other random pairs had one such hop, with this fix and without.
+From `v104` to `3fff:0:1e5e::/48`, a false branch that is one hop longer puts the silence at hop 8. It is truly at 6 or 7, and the true branches' routers flank it.
