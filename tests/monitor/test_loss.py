@@ -1,10 +1,13 @@
 """Loss on watched paths, and what only looks like it."""
 
+import dataclasses
+
 import pytest
 
 from hopfleet.lab.emulator import Change, Kind, Transient
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate
+from hopfleet.monitor.countings import Way
 from hopfleet.monitor.tallies import Tally
 from tests.monitor.scenes import Scene, next_round
 
@@ -68,6 +71,15 @@ def test_loss_is_found_once_a_lost_pair_is_back(scene):
     watch.change(scene.mend("A B"))
     watch.change(scene.lose("B C", 0.2))
     assert scene.told(it for it in watch.run(120) if it.kind == "loss") == ["loss B C"]
+
+
+def test_a_router_that_loss_hid_from_a_trace_is_found_before_a_link_is_named(scene):
+    ways = (watch := scene.watch()).monitor._losses._ways
+    for row, way in enumerate(ways):
+        hops = {hop: it for hop, it in way.course.hops.items() if hop != 4}
+        ways[row] = Way(dataclasses.replace(way.course, hops=hops))
+    watch.change(scene.lose("core A", 0.2))
+    assert scene.told(it for it in watch.run(100) if it.kind == "loss") == ["loss core A"]
 
 
 def test_a_short_black_hole_is_no_loss(tmp_path):

@@ -3,7 +3,7 @@
 import math
 from collections import Counter
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import pairwise
 
@@ -24,6 +24,7 @@ from hopfleet.planner.probing import Flow
 TURN_S = 1.25  # slower than the one error a second that Linux allows each source
 MOST_OUT = 3  # of one hop's probes; more would only queue for a tight router
 MOST_PART = 0.125  # of a router's rate; four tallies then keep to half of it
+GAP_TURNS = 28  # in every other of which its silent hops are asked too
 TAIL = 3  # responders
 SECONDS = 12  # flows of each kind that are tried as the second witness
 
@@ -77,6 +78,13 @@ class Strayed(Exception):
     """The flow no longer takes its way, or cannot be sent."""
 
 
+class Unhidden(Exception):
+    """Hops that its way lacks have answered. Loss had hidden them from the trace."""
+
+    def __init__(self, way: Way) -> None:
+        self.way = way
+
+
 class Counting:
     """Where the target does not answer, other replies that need no token of a router stand in for
     it, as the SECOND witness. Their flows may take another way, so several are tried."""
@@ -88,7 +96,7 @@ class Counting:
         self._last = way.routers[max(way.routers)]
         self._seconds, self._out = self._draw_seconds(), Counter[int]()
         self.second: Flow | None = None
-        self._has_strayed = False
+        self._has_strayed, self._found = False, Hops()
         ids = {hop: id for hop in way.routers if (id := way.course.ids[hop]) != NONE}
         self._every = {  # so many turns
             hop: math.ceil(1 / (MOST_PART * TURN_S * gate.baseline.rate[id]))
@@ -102,6 +110,10 @@ class Counting:
             self.second = next(self._seconds, None)
         order = self._random.permutation([*hops, *[SECOND] * bool(self.second)]).tolist()
         began = self._prober.now
+        if seeks_second and self._turn % 2 and self._turn < GAP_TURNS:
+            for hop in range(1, max(self._way.routers)):
+                if hop not in self._way.course.hops:
+                    self._prober.tasks.spawn(self._ask_gap(hop))
         for n, hop in enumerate(order, 1):
             if self._out[hop] < MOST_OUT and (self._turn - 1) % self._every.get(hop, 1) == 0:
                 self._out[hop] += 1
@@ -110,6 +122,16 @@ class Counting:
             await self._prober.until(began + TURN_S * n / len(order))
         if self._has_strayed:
             raise Strayed
+        if self._found:
+            course = self._way.course
+            raise Unhidden(
+                Way(replace(course, hops=dict(sorted((course.hops | self._found).items()))))
+            )
+
+    async def _ask_gap(self, hop: int) -> None:
+        result = await self._asker.result(self._way.course.flow_hop.at(hop), None, PATIENT_S)
+        if result and result.responder and result.outcome is Outcome.TIME_EXCEEDED:
+            self._found[hop] = result.responder
 
     async def _ask(self, turn: int, hop: int) -> None:
         way, guess = self._way, self._way.routers.get(hop, self._last)

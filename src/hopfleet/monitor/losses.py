@@ -14,7 +14,7 @@ from hopfleet.core.events import Event, Kind
 from hopfleet.evidence.loss import pooled
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import TIGHT_RATE, End
-from hopfleet.monitor.countings import Counting, Strayed, Way
+from hopfleet.monitor.countings import Counting, Strayed, Unhidden, Way
 from hopfleet.monitor.courses import Course, Times
 from hopfleet.monitor.impact import Impact
 from hopfleet.monitor.sentinels import Gate, Sentinels
@@ -153,6 +153,9 @@ class Losses:
         try:
             if self.of(row) or self._is_rare() or await self._loses_at_its_end(row, hops):
                 rest_s = REST_S * await self._locate(row, hops, times)
+        except Unhidden as unhidden:
+            self._ways[row] = unhidden.way
+            self._find_crossing()
         except Strayed:
             courses = [
                 it for it in await self._asker.traces([way.course.flow_hop]) if not it.is_lost
