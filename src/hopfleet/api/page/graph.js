@@ -30,6 +30,8 @@ export async function drawGraph(container, { nodes, edges, onPoint, onChoose }) 
   drawn.add(graph);
   arrange(graph);
   graph.on("resize", () => arrange(graph));
+  // It remembers where it lies on the page, and the panels above it move that.
+  container.addEventListener("pointerenter", () => graph.renderer().invalidateContainerClientCoordsCache());
   graph.on("mouseover", "node, edge", ({ target }) => onPoint(target.data("text")));
   graph.on("tap", "node, edge", ({ target }) => onChoose(target.data(target.isNode() ? "id" : "source")));
 
