@@ -22,3 +22,7 @@ A router that hardly any probe meets now gets 216 silences in place of 144, sinc
 ## Test
 
 `test_cohorts.py`: `test_prefixes_behind_a_per_packet_balancer_share_what_it_costs`.
+
+## A first version
+
+It also measured routers that only lose probes. One behind lossy links then passed for often met, got few silences, and was a false last hop in `test_weather.py`. Only a view that has seen two ways is measured.

@@ -289,7 +289,7 @@ class View:
                 return False
             was_lost = await self._repeat(trace)
             await self._take_usual(trace)
-            if not self.is_random:  # or one balancer would pass for loss on all of the shard's ways
+            if not self._is_fickle:  # or one balancer would pass for loss on the whole shard's ways
                 self._context.own_loss.count(1, lost=was_lost)
             # It has run out of tokens, or answered by luck. Lone probes tell which.
             for _ in range(min(trace.misses.get(top, 0), constants.PROBE_TRIES)):
@@ -362,7 +362,8 @@ class View:
                 self.is_shunned = self._may_yield(self.vantage, self._lengths.counts.total())
             if self.is_shunned:  # it would take dozens of silences to make an end
                 raise Shunned
-            if self.is_random and trace.misses.get(top, 0) >= constants.PROBE_TRIES:
+            # Only a balancer's luck evens out. Past a lossy link, the next may lose as much again.
+            if self._is_fickle and trace.misses.get(top, 0) >= constants.PROBE_TRIES:
                 record = self._record_at_top(trace)
                 if not record.meeting:
                     record.meeting = self._prober.tasks.spawn(self._is_met_often(trace))
