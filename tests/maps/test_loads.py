@@ -11,6 +11,7 @@ from hopfleet.builder.loads import Requests
 from hopfleet.cli import app
 from hopfleet.core.addresses import parse
 from hopfleet.core.errors import InputError
+from hopfleet.core.loads import DROPPING_LEAST
 from hopfleet.core.probes import Outcome
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Hashed
@@ -127,7 +128,7 @@ def test_a_shorter_per_packet_branch_is_no_drop(tmp_path):
     network = drawing.network()
     run = simulate(network, network.job(), tmp_path, progress=watch, progress_every_s=10)
     found = loads(Map(run.map_dir))
-    assert found.asked - found.answered <= 5 and max(missed) <= 10
+    assert found.asked - found.answered <= 5 and max(missed) < DROPPING_LEAST
 
 
 def test_parts_that_are_heard_at_once_keep_their_own_vantages(tmp_path, monkeypatch):
@@ -157,3 +158,11 @@ def test_parts_that_are_heard_at_once_keep_their_own_vantages(tmp_path, monkeypa
     for _ in range(60):
         sketch.probe(0, 0, [None] * 4, time=1.7e9 + 20)
     assert counts(sketch.build(tmp_path))[9] == (3, 3)
+
+
+def test_drops_on_a_longer_per_flow_branch_still_count(tmp_path):
+    drawing = Drawing(6, seed=2).link("a b c m").link("a e f g m")
+    drawing.sites("core a m hub edge#", 6, 20).set(" ".join(drawing.names), echoes=True)
+    network = drawing.set("hub", rate=10, burst=5).network()
+    run = simulate(network, network.job(), tmp_path, seed=2, limit_s=120)
+    assert run.score.pacing.limits == 1 and run.score.load.tight_drops.share < 0.25

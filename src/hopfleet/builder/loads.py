@@ -89,7 +89,7 @@ class Requests:
         near = heard[among(flows[heard], flows[silent])]
         twin = _twins(near, silent, lambda rows: hashed(flows[rows], hop[rows]), time)
         expired = heard[outcome[heard] == Outcome.TIME_EXCEEDED]
-        twin[self._are_beyond(hops, sender, expired, twin)] = NONE
+        twin[self._are_beyond(hops, flows, sender, expired, twin)] = NONE
         refusal = _twins(near[outcome[near] == Outcome.UNREACHABLE], silent, flows.take, time)
         # At its own distance a router sends Time Exceeded instead, if it sends any.
         spare = np.maximum(quoted[refusal].astype(int) - 1, 1)
@@ -110,20 +110,29 @@ class Requests:
             self._heard.append(vantage[heard])
             self._misses.append((misses, vantage[silent]))
 
-    def _are_beyond(self, hops: pa.Table, sender: Array, expired: Array, twins: Array) -> Array:
-        """Whether each twin's router has also answered its vantage nearer by, toward its origin.
-        A shorter per-packet branch then takes a probe past that router."""
+    def _are_beyond(
+        self, hops: pa.Table, flows: Array, sender: Array, expired: Array, twins: Array
+    ) -> Array:
+        """Whether each twin's router has also answered its vantage nearer by, toward its origin,
+        on a way where two routers shared a hop. A shorter per-packet branch then passes it."""
         vantage, prefix, hop = (to_numpy(hops[name]) for name in ("vantage", "prefix", "hop_limit"))
 
-        def keys(rows: Array) -> Array:
+        def ways(rows: Array) -> Array:
             origin = self._origins[np.minimum(prefix[rows], len(self._origins) - 1)]
-            way = hashed(origin, sender[rows].astype(np.int64) << 16 | vantage[rows])
+            return np.asarray(origin.astype(np.int64) << 16 | vantage[rows])
+
+        def keys(rows: Array) -> Array:
+            way = hashed(ways(rows), sender[rows])
             return np.asarray((way >> np.uint64(9)).astype(np.int64) << 8 | hop[rows])
 
         seen = distinct(keys(expired[np.isin(sender[expired], sender[twins])]))
         own = keys(twins)
         is_beyond = seen.searchsorted(own >> 8 << 8) < seen.searchsorted(own)
-        return np.asarray(is_beyond & among(twins, expired))
+        rows = expired[among(ways(expired), ways(twins[is_beyond]))]
+        order = (probes := hashed(flows[rows], hop[rows])).argsort()
+        rows, probes = rows[order], probes[order]
+        shared = rows[1:][(probes[1:] == probes[:-1]) & (sender[rows[1:]] != sender[rows[:-1]])]
+        return np.asarray(is_beyond & among(twins, expired) & among(ways(twins), ways(shared)))
 
     def _routers_misses(self, router: Array, is_router: Array) -> Array:
         """Without those of a vantage that loses far more than the others, unless routers' limits

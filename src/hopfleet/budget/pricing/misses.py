@@ -1,8 +1,8 @@
 """Silences that a router may have dropped, from which the calendar learns its limits.
 
 A miss is sure if its *twin*, a probe of the same flow that ends at the same router, was answered.
-The planner has no use for most twins, so some are sent from here. A shorter per-packet branch takes
-a probe past a router, so no silence counts beyond the nearest hop at which its way has met it.
+The planner has no use for most twins, so some are sent from here. Where a way wavers, a shorter
+per-packet branch takes probes past a router, so no miss is sure beyond its nearest hop there.
 """
 
 import math
@@ -66,6 +66,7 @@ class Misses:
         # For addresses that have missed, by way: the nearest hop that they answered, and when.
         self._nearest: dict[Address, dict[tuple[int, bytes], tuple[int, float]]] = {}
         self._missing: dict[Address, int] = {}  # the fadings that each of those has left
+        self._wavering: set[tuple[int, bytes]] = set()  # ways on which one flow took two paths
         self._due: Agenda[tuple[int, Result | None]] = Agenda()  # ids, with each earlier twin
         # In two generations, by the last one's id: the silences in a row at one hop of a flow.
         self._open: tuple[dict[int, list[Request]], dict[int, list[Request]]] = ({}, {})
@@ -93,6 +94,10 @@ class Misses:
         if result.responder:
             self._booker.misses += self._hearing[request.flow.vantage].hear(request.slot)
         if result.outcome is Outcome.TIME_EXCEEDED:
+            beside = (request.flow.results.get(result.hop_limit + n) for n in (-1, 1))
+            is_shifted = any(_is_hop(each) and each.responder == router for each in beside if each)
+            if is_shifted or (twin and twin.responder not in (None, result.responder)):
+                self._wavering.add(self._way(request))
             place = request.flow.vantage, result.hop_limit
             self._nameless.pop(place, None)
             if router and not is_identity(router):
@@ -124,10 +129,9 @@ class Misses:
         router = self._responder_estimate.spender(last.flow, reply)
         for request in self.forget(probe_id):
             if router and request.slot <= last.slot:
-                if not _is_refusal(reply) and self._is_beyond(request, router):
-                    continue
-                self._vain.pop(self._gauges.identities.get(router, router), None)
-                self._tell(request, router, _is_refusal(reply), is_sure=True)
+                if is_sure := _is_refusal(reply) or not self._is_beyond(request, router):
+                    self._vain.pop(self._gauges.identities.get(router, router), None)
+                self._tell(request, router, _is_refusal(reply), is_sure)
 
     def _suspect(self, probe_id: int, request: Request) -> None:
         flow, hop = request.flow, request.hop_limit
@@ -142,8 +146,6 @@ class Misses:
         if not address or chance < SUSPECT or request.flags & (ALIAS | LIVE):
             return
         if not self._responder_estimate.may_have_dropped(request, address):
-            return
-        if not request.flags & BEYOND and self._is_beyond(request, address):
             return
         if chance > PROBABLE:
             self._tell(request, address, bool(request.flags & BEYOND), is_sure=False)
@@ -177,7 +179,7 @@ class Misses:
             for hop, reply in request.flow.results.items()
         ):
             return True
-        return self._is_nearer(request, router)
+        return self._way(request) in self._wavering and self._is_nearer(request, router)
 
     def _is_nearer(self, request: Request, router: Address) -> bool:
         heard = self._nearest[router].get(self._way(request))
@@ -189,6 +191,10 @@ class Misses:
         if request.missed_at is not None:
             miss = router, request.missed_at, request.flow.vantage, refused, is_sure
             self._booker.misses += self._hearing[request.flow.vantage].sift(miss, request.slot)
+
+
+def _is_hop(result: Result) -> bool:
+    return result.outcome is Outcome.TIME_EXCEEDED
 
 
 def _is_refusal(result: Result) -> bool:
