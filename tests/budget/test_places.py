@@ -23,14 +23,15 @@ def beside_others(chain, count, targets=2, fates=(Fate.DARK, Fate.ANSWERS), rate
     return drawing.set("tight", inventory=True, rate=rate, burst=burst)
 
 
-def play(tmp_path, drawing, after):
+def play(tmp_path, drawing, after, reseed=0):
     network = drawing.network()
     job = network.job()
     behind = job.targets.network[job.targets.asn >= job.targets.asn.min() + OTHER_SITES]
     toward = tuple(Prefix(bytes(each), 48) for each in behind)
     before = tuple(a for router in drawing.routers(after) for a in network.addresses_of(router))
     inventory = (structs.replace(job.inventory[0], toward=toward, after=before),)
-    return simulate(network, replace(job, inventory=inventory), tmp_path)
+    settings = structs.replace(job.settings, seed=job.settings.seed + reseed)
+    return simulate(network, replace(job, inventory=inventory, settings=settings), tmp_path)
 
 
 SHAPES = {
@@ -50,6 +51,12 @@ SHAPES = {
 def test_it_is_not_overrun_even_by_the_first_probes(tmp_path, shape, after):
     run = play(tmp_path, SHAPES[shape], after)
     assert run.finished and not overrun(SHAPES[shape], run)
+
+
+@pytest.mark.parametrize("reseed", [2, 4])
+def test_nor_by_probes_to_the_routers_behind_it(tmp_path, reseed):
+    run = play(tmp_path, SHAPES["one_branch"], "x", reseed)
+    assert run.finished and not overrun(SHAPES["one_branch"], run)
 
 
 def test_probes_toward_other_prefixes_do_not_wait_for_it(tmp_path):

@@ -3,6 +3,7 @@
 Before a vantage's other probes go toward an origin behind such a router, one flow goes out hop by
 hop and finds it. A probe then pays a whole slot at that hop. It also pays nearby, where a branch of
 another length may meet the router, and beyond, until its prefix has shown that it ends elsewhere.
+A probe to the address of a router behind it pays where its vantage has met it.
 """
 
 from collections import Counter
@@ -10,6 +11,7 @@ from collections import Counter
 from hopfleet.budget.pricing.gauges import Gauges
 from hopfleet.budget.pricing.requests import Request, toward
 from hopfleet.budget.pricing.responder_estimate import ResponderEstimate
+from hopfleet.core.addresses import Address
 from hopfleet.core.blocklist import Blocklist
 from hopfleet.core.bookings import LATE_S, Chances
 from hopfleet.core.job import Job, Router
@@ -31,6 +33,7 @@ class Place:
         self._cleared: Counter[object] = Counter()  # flows nearby that did not reach it
         self._met: set[tuple[int, int]] = set()  # its vantages and hops, toward any origin
         self._ends_there: dict[int, bool] = {}  # by prefix, where that has shown
+        self._behind: set[Address] = set()  # heard toward its prefixes, and not before it
 
     @property
     def may_be_silent(self) -> bool:
@@ -56,6 +59,11 @@ class Place:
             return 0.0
         return doubt * (self._cleared[self._key(way, hop)] < CLEARING_FLOWS)
 
+    def lies_before(self, flow: Flow, hop: int) -> bool:
+        """Whether a probe to a router's address, which `toward` does not list, may expire here."""
+        is_met = flow.target in self._behind and (flow.vantage, hop) in self._met
+        return is_met and flow.target not in self.toward
+
     def take(self, flow: Flow, result: Result, way: Way) -> None:
         hop, has_expired = result.hop_limit, result.outcome is Outcome.TIME_EXCEEDED
         is_past = hop > min(self.hops.get(way, [hop]))
@@ -65,6 +73,8 @@ class Place:
             if is_past or not has_expired:  # it refuses them, or lies in their loop
                 self._ends_there[toward(flow)] = True
             return
+        if result.responder and (is_past or way not in self.hops):
+            self._behind.add(result.responder)
         if self._leads_here(result):
             self._see(way, hop + 1)
         if hop not in flow.results and (result.responder or not self.may_be_silent):
@@ -118,8 +128,10 @@ class Places:
         return False
 
     def precautions(self, request: Request) -> Chances:
-        on_way = self._on_way(request.flow)
-        return tuple((it.router.addresses[0], -max(it.chance(request, w), 0)) for it, w in on_way)
+        flow, hop = request.flow, request.hop_limit
+        chances = [(it, max(it.chance(request, way), 0)) for it, way in self._on_way(flow)]
+        chances += [(it, 1.0) for it in self._places if it.lies_before(flow, hop)]
+        return tuple((it.router.addresses[0], -chance) for it, chance in chances)
 
     def take(self, flow: Flow, result: Result) -> None:
         for place, way in self._on_way(flow):
