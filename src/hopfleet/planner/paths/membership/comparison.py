@@ -185,8 +185,10 @@ class Comparison:
 
         await self._sift(found, cohort)
         panel.extend(len(cohort.prefixes))
-        for draw in panel.draw, panel.draw_uplinks:
-            group.start(self._table.ask(self._tree, *draw(cohort.prefixes), on_odd))
+        draws = panel.draw(cohort.prefixes), panel.draw_uplinks(cohort.prefixes)
+        unrefuted = [row for k in draws for row in zip(*k, strict=True) if not row[1].is_refuted]
+        for rows in draws:
+            group.start(self._table.ask(self._tree, *rows, on_odd))
         for prefix, vantage, hop, at in signs:
             if not panel.is_past(at):
                 examine(prefix, panel.at(vantage, hop, at), [])
@@ -204,6 +206,11 @@ class Comparison:
         for prefix, place in panel.draw_forks(prefixes):
             group.start(try_fork(prefix, place))
         await group.finish()
+        # These may have passed by an answer that the tree had wrongly inferred.
+        if again := [(k, place) for k, place in unrefuted if place.is_refuted and k not in found]:
+            passed, places = zip(*again, strict=True)
+            await self._table.ask(self._tree, np.array(passed), places, on_odd)
+            await group.finish()
         cohort.drop(found)
 
     async def _examine(

@@ -60,6 +60,7 @@ class Place:
     flows: int = 0  # for each prefix at a fork, if not one for each branch
     is_vain: bool = False  # its answers have told nothing
     is_mended: bool = False
+    is_refuted: bool = False  # its usual answers were only inferred, and the leader got another
 
     @property
     def footprint(self) -> Footprint:
@@ -232,7 +233,11 @@ class Panel:
         return self._given[key]
 
     def admit(self, place: Place, answer: Interface) -> None:
-        """The leader has got it, so it may be a branch for all vantages that take that step."""
+        """The leader has got it, so it may be a branch for all vantages that take that step.
+        What was only inferred there counts no longer, until the leader gets that too."""
+        if not (place.is_refuted or place.beyond) and place.usual.isdisjoint(self._tree.answered):
+            place.is_refuted = True
+            place.usual.clear()
         for each in place, *self._steps.get((place.likely[0], 0), ()):
             if each.beyond == place.beyond:
                 each.usual.add(answer)
