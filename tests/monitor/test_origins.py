@@ -191,3 +191,12 @@ def test_a_late_successor_takes_the_last_look(taken_in):
     taken_in.stage._strike(Incident(0, Mishap.CRASH, "shard"))
     taken_in.is_paused = False
     assert taken_in.run(100)
+
+
+@pytest.mark.parametrize("seed", [3, 5])
+def test_a_policer_at_a_vantage_is_no_outage(seed, tmp_path):
+    drawing = Drawing(2).sites("core A B|B2 C D last#", 2, 2, [Fate.UNREACHABLE])
+    watched = tuple((vantage, prefix) for vantage in range(2) for prefix in (0, 2))
+    scene = Scene(drawing.set(" ".join(drawing.names), echoes=True), tmp_path, watched)
+    scene.network.vantages["policer"][0] = 3
+    assert not scene.watch(seed=seed).run(330)

@@ -26,6 +26,7 @@ LOOK = 4  # silent hops that end a trace, once it is as long as the map's
 AWAY_S = 5.0  # for which a vantage is passed over, once it could not send
 SILENT_S = 60.0  # for which one silent hop will do, past a router where a whole trace has ended
 CONTROLS = 6  # probes that tell whether a vantage still hears
+TURNS, HEARD, TURNS_S = 8, 5, 3.0  # controls beside a silence, those that must answer, their time
 FELLOWS = 32  # prefixes that are tried in place of a blocked one
 MOST_REMEMBERED = 50_000
 
@@ -248,20 +249,43 @@ class Asker:
 
     async def _hears_beyond(self, course: Course) -> bool:
         """Whether its vantage gets further toward other origins, if it ever did."""
+        if (heard := await self._heard_elsewhere(course)) is None:
+            return course.top > 0
+        return any(each not in course.hops.values() for each in heard.values())
+
+    async def _heard_elsewhere(self, course: Course) -> dict[FlowHop, Address] | None:
+        """At some further hops from its vantage toward other origins. None if the map has none."""
         origin, flow_hops = self._baseline.origin, self._wires.witnesses.ravel()
         rows = np.flatnonzero(flow_hops["vantage"] == course.flow_hop.vantage)
         rows = rows[flow_hops["hop"][rows] > course.top]
         rows = rows[origin[flow_hops["prefix"][rows]] != origin[course.flow_hop.prefix]]
         if not len(rows):
-            return course.top > 0
+            return None
         rows = rows[self._baseline.flows.random.choices(range(len(rows)), k=CONTROLS)]
         guesses = map(
             self._baseline.address, self._wires.far[rows // self._wires.witnesses.shape[1]]
         )
-        results = await self.results(zip(flow_hops_in(flow_hops[rows]), guesses, strict=True))
-        return any(
-            it and it.responder and it.responder not in course.hops.values() for it in results
-        )
+        asked = [*flow_hops_in(flow_hops[rows])]
+        results = zip(asked, await self.results(zip(asked, guesses, strict=True)), strict=True)
+        return {each: it.responder for each, it in results if it and it.responder}
+
+    async def stays_silent(self, course: Course) -> bool:
+        """Whether nothing answers past its end, while its vantage hears most other replies.
+        A policer there favours no probe, if they come at random times."""
+        baseline, at = self._baseline, course.flow_hop.at
+        ample = [hop for hop, id in course.ids.items() if id == NONE or not baseline.is_tight[id]]
+        own = {at(hop): course.hops[hop] for hop in ample or course.hops}
+        controls = own or await self._heard_elsewhere(course) or {}
+        further = sorted({course.top + 1, *(h for h in course.listed.values() if h > course.top)})
+
+        async def is_answered(flow_hop: FlowHop) -> bool:
+            await self._prober.sleep(baseline.flows.random.uniform(0, TURNS_S))
+            result = await self.result(flow_hop, controls.get(flow_hop), PATIENT_S)
+            return bool(result and result.responder and result.outcome is not Outcome.UNREACHABLE)
+
+        asked = [*islice(cycle(map(at, further)), TURNS), *islice(cycle(controls), TURNS)]
+        answered = await self._prober.tasks.gather(map(is_answered, asked))
+        return not any(answered[:TURNS]) and sum(answered[TURNS:]) >= HEARD
 
     async def approach(self, flow_hop: FlowHop, address: Address) -> Approach:
         """Trace a router's own address from the vantage of a flow, around that flow's hop."""

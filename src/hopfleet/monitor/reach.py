@@ -29,6 +29,13 @@ class Survey(NamedTuple):
         lost, whole = ({each.flow_hop.vantage for each in some} for some in self[:2])
         return lost.isdisjoint(whole) and len(lost) > 2 * len(whole)
 
+    @property
+    def may_be_policed(self) -> bool:
+        """All that are lost fall silent, and no two vantages at one router."""
+        stops = {(each.flow_hop.vantage, each.stop) for each in self.lost if each.stop != NONE}
+        is_silent = all(each.end is End.DARK and not each.is_refused for each in self.lost)
+        return is_silent and len(stops) == len({stop for _, stop in stops})
+
 
 class Reach:
     """A pair that has been lost is judged by its witness, since a later map may show the outage."""
@@ -145,8 +152,8 @@ class Reach:
         own = [each for each in own if baseline.end[each.prefix] != End.NO_ROUTE]
         verdicts |= await self._judged([anchor, *flow_hops, *own, *others], verdicts)
         verdicts = await self._heard(verdicts)
-        # Only the vantage that traced a prefix is sure to have had its host's answer.
-        told = {each.flow_hop.prefix for each in verdicts}
+        # Only the vantage that traced a prefix is sure to have seen how it ended.
+        told = {it.flow_hop.prefix for it in verdicts if not verdicts[it] or self.was_whole(it)}
         if all(verdicts[each] for each in verdicts if each.flow_hop.prefix == anchor.prefix):
             tracer = baseline.index.prefixes.vantage.item
             untold = [it._replace(vantage=tracer(it.prefix)) for it in own if it.prefix not in told]
