@@ -73,6 +73,11 @@ def explain(
                 )
             )
         ]
+        if not np.ptp(probes["vantage"]):  # one vantage cannot overturn a limit for each source
+            for_each = {rate for _, rate, _, kind in fits if kind is Kind.SOURCE}
+            for_each &= {*rates[needed[Kind.SOURCE] < needed[Kind.TOTAL]].tolist()}
+            same = {(rate, Kind.TOTAL) for rate in (*for_each, found.get(Kind.SOURCE))}
+            fits = [fit for fit in fits if (fit[1], fit[3]) not in same]
         if not fits:
             common = rates[needed[Kind.TOTAL] < NATS]
             if not found and (drained := _crowded_out(probes, missed, since, common)):
