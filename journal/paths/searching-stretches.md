@@ -24,6 +24,7 @@ Two cases need more, and drawn networks found both.
 
 - **A class that lacks a side which another of its block has** sends flows until it has that side, or enough to refute it. Else the map lends it.
   Those flows ask the balancer too. Where the map keeps it in pieces, a reply of the next hop names no link and counts for nothing.
+  A class of another block [sends four](../bugs/a-class-was-lent-a-side-that-it-never-took.md), which came after the figures below.
 - **A router with only one known next hop** gets 16 stretches in full, whatever that hop's price. A peering round a hub lies on just one of them.
 
 ## Result

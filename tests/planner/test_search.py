@@ -91,17 +91,24 @@ def classes(way, chains):
     return prober, tracer, trees
 
 
-@pytest.mark.parametrize("is_stranger", [False, True])
-def test_a_searched_stretch_is_left_alone_but_by_a_class_that_may_differ_there(is_stranger):
-    prober, tracer, trees = classes(lambda flow: f"a {'bx'[draw(flow, 2)]} c z", ["a b c z"] * 2)
+@pytest.mark.parametrize(("sides", "most"), [("b", 0), ("bx", 10)])
+def test_a_searched_stretch_gets_further_flows_only_at_a_fork(sides, most):
+    def way(flow):
+        return f"a {sides[draw(flow, len(sides))]} c z"
+
+    prober, tracer, trees = classes(way, ["a b c z"] * 2)
     prober.run(Search(tracer, trees[0], 1_000).run())
     sent = len(prober.sent)
-    if is_stranger:
-        trees[1].destination = trees[0].destination
     prober.run(Search(tracer, trees[1], 1_000).run())
-    other_side = tracer.graph.interface(address("x")).node
-    assert other_side in trees[0].next
-    assert (other_side in trees[1].next) == (len(prober.sent) > sent) == is_stranger
+    assert bool(most) <= len(prober.sent) - sent <= most
+
+
+def test_a_class_looks_for_the_side_that_another_of_its_block_has():
+    prober, tracer, trees = classes(lambda flow: f"a {'bx'[draw(flow, 2)]} c z", ["a b c z"] * 2)
+    trees[1].destination = trees[0].destination
+    for tree in trees:
+        prober.run(Search(tracer, tree, 1_000).run())
+        assert tracer.graph.interface(address("x")).node in tree.next
 
 
 def test_a_hub_answers_searches_for_its_links_and_not_for_the_classes_that_cross_it():

@@ -26,7 +26,7 @@ from hopfleet.maps.inference._engine import REACH
 
 # In nats: what a tree that took both sides counts for a diamond, and the most that one which took
 # only one counts against it. Its flows may all have hashed alike.
-SUPPORT, MOST_DOUBT = 4.0, 2.0
+SUPPORT, MOST_DOUBT = 2.0, 2.0
 MOST_SIDES = 32  # of a diamond that serves other trees; each path's work grows with their square
 
 

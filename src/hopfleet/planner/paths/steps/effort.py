@@ -64,15 +64,19 @@ def worth(tree: Tree, arc: Arc, shared: int, prefixes: float) -> float:
     return (links + paths) * min(ways / (node.searches + 0.5), 1) * (LIKELIER if arc.twins else 1)
 
 
-def doubted_sides(tree: Tree, arc: Arc) -> list[Arc]:
-    """Those of a fork near its end that a class lacks, and another of its block has. It may have
-    been told from that one by just them. The map lends them to it unless its own flows keep off."""
-    sides = tree.destination.sides
-    if tree.base or sides.isdisjoint(arc.interfaces):
-        return []
+def doubted_sides(tree: Tree, arc: Arc) -> dict[Arc, bool]:
+    """Those of a fork near its end that a class lacks. The map lends them to it unless its own
+    flows keep off. True for one that another class of its block has: it may have been told from
+    that class by just this. The rest count only if they are wide enough for a few flows to tell."""
+    if tree.base or not (lacked := [k for k in arc.twins if not tree.has(k)]):
+        return {}
     if len([*islice(tree.reference_path(arc.far), NEAR_END + 1)]) > NEAR_END:
-        return []
-    return [k for k in arc.twins if not (tree.has(k) or sides.isdisjoint(k.interfaces))]
+        return {}
+    sides, taken = tree.destination.sides, width(tree.next[arc.near])
+    found = {
+        k: not (sides.isdisjoint(arc.interfaces) or sides.isdisjoint(k.interfaces)) for k in lacked
+    }
+    return {k: is_near for k, is_near in found.items() if is_near or width([k]) >= taken}
 
 
 def _price(arcs: list[Arc]) -> float:

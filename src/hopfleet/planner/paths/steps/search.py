@@ -42,7 +42,7 @@ class _Tally(Aim):
     passed: int = 0  # flows, whatever they were sent for
     pending: int = 0
     lacks: set[Interface] = field(default_factory=set)  # next hops that it is thought to have
-    sides: set[Arc] = field(default_factory=set)  # that the map would lend it
+    sides: dict[Arc, bool] = field(default_factory=dict)  # see `effort.doubted_sides`
     lacks_since: int = 0  # so many had passed
 
 
@@ -290,8 +290,11 @@ class Search:
                 if flows < stopping_point(links) / 2:
                     tally.promise = max(tally.promise, (3 * links - 1) * tally.care)
         is_easy = tally.missed <= tally.hits + constants.STRIKES
-        if is_easy and not all(map(self._tree.has, tally.sides)):
-            lacking = max(lacking, effort.PIECES * stopping_point(width(arcs)) - tally.passed)
+        if is_easy and (sides := [k for arc, k in tally.sides.items() if not self._tree.has(arc)]):
+            if any(sides):
+                lacking = max(lacking, effort.PIECES * stopping_point(width(arcs)) - tally.passed)
+            elif len(arcs) == 1:  # a second side bears the fork out
+                lacking = max(lacking, effort.THOROUGH - tally.passed)
         if not all(_leads_to(node, far) for far in tally.lacks):
             # The more it lacks, the sooner one shows. So the flows for one are enough for many.
             due = tally.lacks_since + flows_needed(width(arcs) + 1, effort.MISS / tally.care)
@@ -377,7 +380,8 @@ class Search:
                 tally.pending += 1
                 try:
                     # The map counts a flow against a side only if it knows the router before.
-                    if tally.sides and hop not in flow.results and not tracer.is_hot(tally.at):
+                    is_doubted = any(tally.sides.values())
+                    if is_doubted and hop not in flow.results and not tracer.is_hot(tally.at):
                         await tracer.ask(flow, hop, [(tally.at.address, constants.PASSING)], STEP)
                     links = await step_from(tracer, self._tree, flow, tally.at.node, hop, STEP)
                 finally:
