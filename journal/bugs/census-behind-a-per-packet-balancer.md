@@ -26,3 +26,14 @@ A router that hardly any probe meets now gets 216 silences in place of 144, sinc
 ## A first version
 
 It also measured routers that only lose probes. One behind lossy links then passed for often met, got few silences, and was a false last hop in `test_weather.py`. Only a view that has seen two ways is measured.
+
+## It spared too much at first
+
+A router that is met often also lost the repeats of its long look. But one on the longer of two even branches is met often too, and past it only that branch reaches a last hop behind silent routers.
+So the measurement now spares only the 144 silences at the next hops. Of 4,800 drawn dark ends behind uneven branches:
+
+| | wrong | probes |
+|---|--:|--:|
+| before the fix above | 1 | 2.44M |
+| with it | 15 | 1.54M |
+| with the long look's repeats back | 1 | 1.76M |

@@ -417,7 +417,8 @@ class View:
         if trace.arrival and trace.gap > 1 and trace.unanswered >= distance(trace.arrival):
             least = max(least, constants.MOST_TRIES)  # the target's own replies are lost too
         is_rare = self._is_on_rare_branch(record)
-        is_uneven = trace.misses.get(top, 0) >= constants.PROBE_TRIES and not record.is_met_often
+        was_missed = trace.misses.get(top, 0) >= constants.PROBE_TRIES
+        is_uneven = was_missed and not record.is_met_often
         if (is_rare or self.is_random) and is_uneven:
             least = constants.RAREST_BRANCH_TRIES  # few probes meet even this router
             least += least // 2 * (trace.misses[top] >= constants.MOST_TRIES)  # or hardly any
@@ -428,10 +429,11 @@ class View:
             tries = max(least, min(record.tries(missing), constants.MOST_TRIES))
         most = self._horizon(trace) - top
         wanted = dict.fromkeys(range(1, look + 1), 1.0) | {1: tries}
-        if is_rare and is_uneven:  # the other branches may end before it, and so show no router
+        # The other branches may end before it, and so show no router.
+        if was_missed and (is_rare or record.is_met_often):
             wanted |= dict.fromkeys(range(2, 2 + constants.SHORT_LOOK), constants.MOST_TRIES)
         if self._is_fickle:  # each probe draws its branch, past a silent router too
-            if is_uneven:  # and few take the long one, past however many
+            if was_missed:  # and only some take the long one, past however many
                 wanted = dict.fromkeys(range(1, constants.LONG_LOOK + 1), constants.MOST_TRIES)
             # That no silent router follows, all of a router's ends show together.
             each = tries if trace.arrival or is_uneven else max(least, tries / (record.ends + 1))
