@@ -24,7 +24,7 @@ from hopfleet.planner.paths.tracing.tracer import Tracer
 
 # Of a tree's answers. Another provider changes a fifth of them, and is missed once in 200 times.
 DRAWN, DRAWN_SHARE = 24, 0.05
-RECENT_S = 30.0  # a tree that was finished longer before a change is found is left as it is
+RECENT_S = 30.0  # a tree that was finished longer before a change showed is left as it is
 
 
 class Repairer(Protocol):
@@ -206,7 +206,9 @@ class Rerouting:
             self._repairer.walk_again(base, vantages)
         few = np.unique(moved["vantage"]).tolist()
         few *= 2 * len(few) <= fleet
-        after = max(moved["time"].max(), self._prober.now - RECENT_S)
+        # The check may come long after the new way first showed, as after a takeover.
+        shown = (answers.first_heard.get(k, math.inf) for k in self._prober.addresses.ids(new))
+        after = max(moved["time"].max(), min([self._prober.now, *shown]) - RECENT_S)
         self._changes.append(change := _Change(gone, few, after, self._prober.now))
         for other in () if is_known else answers.trees:  # their own checks may have missed it
             if len(suspects := self._suspects(other, [change])):
