@@ -30,7 +30,7 @@ It also measured routers that only lose probes. One behind lossy links then pass
 ## It spared too much at first
 
 A router that is met often also lost the repeats of its long look. But one on the longer of two even branches is met often too, and past it only that branch reaches a last hop behind silent routers.
-So the measurement now spares only the 144 silences at the next hops. Of 4,800 drawn dark ends behind uneven branches:
+So those repeats are spared only where many paths have ended at the router and none has passed it. Of 4,800 drawn dark ends behind uneven branches:
 
 | | wrong | probes |
 |---|--:|--:|

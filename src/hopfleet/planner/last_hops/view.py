@@ -419,6 +419,9 @@ class View:
         is_rare = self._is_on_rare_branch(record)
         was_missed = trace.misses.get(top, 0) >= constants.PROBE_TRIES
         is_uneven = was_missed and not record.is_met_often
+        # One that is met often may still lie on the longer branch, unless many paths end there.
+        is_unsettled = bool(record.passes) or record.ends < constants.USUAL_ENDS
+        may_hide = is_uneven or (was_missed and is_unsettled)
         if (is_rare or self.is_random) and is_uneven:
             least = constants.RAREST_BRANCH_TRIES  # few probes meet even this router
             least += least // 2 * (trace.misses[top] >= constants.MOST_TRIES)  # or hardly any
@@ -430,10 +433,10 @@ class View:
         most = self._horizon(trace) - top
         wanted = dict.fromkeys(range(1, look + 1), 1.0) | {1: tries}
         # The other branches may end before it, and so show no router.
-        if was_missed and (is_rare or record.is_met_often):
+        if may_hide and (is_rare or record.is_met_often):
             wanted |= dict.fromkeys(range(2, 2 + constants.SHORT_LOOK), constants.MOST_TRIES)
         if self._is_fickle:  # each probe draws its branch, past a silent router too
-            if was_missed:  # and only some take the long one, past however many
+            if may_hide:  # and only some take the long one, past however many
                 wanted = dict.fromkeys(range(1, constants.LONG_LOOK + 1), constants.MOST_TRIES)
             # That no silent router follows, all of a router's ends show together.
             each = tries if trace.arrival or is_uneven else max(least, tries / (record.ends + 1))
