@@ -90,3 +90,18 @@ def test_the_close_waits_only_for_a_silence_that_is_not_explained(path, waits):
     tracer.prober.run(Rechecks(tracer.prober, explanations, rows, print).finish())
     assert (tracer.prober.sent[-1][1].time >= OUTAGE_S) == waits
     assert {flow.target for flow, _ in tracer.prober.sent} == {TARGET}
+
+
+def test_its_blind_probes_are_booked_at_the_last_hop():
+    """All vantages' checks begin at once, and a router in pieces was overrun by them."""
+    tracer, explanations = explaining(lambda: "a b z")
+    probe, named = tracer.prober.probe, []
+
+    def naming(flow, hop, footprint, *rest):
+        named.append([each for each, _ in footprint])
+        return probe(flow, hop, footprint, *rest)
+
+    tracer.prober.probe = naming
+    sent = Sent(0, 0, Purpose.MAP, Method.UDP, tracer.flows.address(0), 0, 6, None, 0.0, 0.0)
+    assert tracer.prober.run(explanations.explain(sent, Outcome.UNANSWERED))
+    assert named == [[address("z")]] * 4

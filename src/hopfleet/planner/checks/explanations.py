@@ -90,6 +90,9 @@ class Explanations:
     async def _ask(self, sent: Sent, hop: int, footprint: Footprint = ()) -> Result | None:
         if sent.vantage not in self._prober.alive:
             return None
+        # All vantages' checks of a prefix begin together, and those that pass meet at its last hop.
+        if not footprint and (last_hop := self._last_hops.item(sent.prefix)) != NONE:
+            footprint = [(self._prober.addresses[last_hop], 0.5)]
         flow = sent._replace(purpose=Purpose.SAMPLE).again()
         return await self._prober.probe(flow, hop, footprint, (RECHECK, "through", sent.prefix))
 
