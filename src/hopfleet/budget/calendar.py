@@ -30,6 +30,9 @@ INTERFACES_PER_RATE, ALIAS_INTERFACES = 500, 200
 ALIAS_RATES = 1.6  # they are few at any one router, and cost it no token but for one
 # Of its rate: for each address that an unlisted router is known or thought to have, and in all.
 ECHO_PART, MOST_ECHO_PART = 0.06, 0.5
+# At a slower pace one test of a counter takes minutes. Such Echoes may use the fleet's one spare
+# account instead, which cannot overrun a router whatever pieces it has.
+SLOW_ECHO_S = 0.5
 
 # Where paths are few, all probes of a hop limit may meet one router that is never heard, or do so
 # after a change of route. So they start with this part of its slots for every so many interfaces.
@@ -64,6 +67,7 @@ class Calendar:
         self._epoch, self._is_open = epoch, False
         self._shards: dict[int, _Shard] = {}
         self._aliasing, self._paced_for = AliasGate(), -1.0
+        self._spare_echoes = AliasGate()
         self._served_at, self._was_busy = 0.0, False
         self._remembered = 0
         self._scheduler = scheduler = Scheduler()
@@ -178,6 +182,13 @@ class Calendar:
     def _router(self, address: Address) -> Router:
         return self.routers[address].router
 
+    def _quicker(self, echoes: Account, router: Router) -> Account:
+        spare, usual = self._spare_echoes, self.routers.usual
+        spare.slot_s = usual.slot_s / MOST_ECHO_PART
+        is_usual = not (router.whole.name or router.limits) and router.pace.slot_s <= usual.slot_s
+        is_free = not spare.waiting and spare.owed_s(self.routers.now) <= 2 * spare.slot_s
+        return spare if is_usual and is_free and echoes.slot_s > SLOW_ECHO_S else echoes
+
     def _gates(self, router: Router, vantage: int, flags: int) -> list[Account]:
         gates: list[Account] = [self._aliasing] if flags & ALIAS else []
         if flags & ECHO:
@@ -185,7 +196,7 @@ class Calendar:
             echoes = whole.gates.get(None) or whole.gates.setdefault(None, AliasGate())
             part = min(ECHO_PART * (len(whole.addresses) + len(whole.hosted)), MOST_ECHO_PART)
             echoes.slot_s = max(whole.pace.slot_s, router.pace.slot_s) / (1 if whole.name else part)
-            gates.append(echoes)
+            gates.append(self._quicker(echoes, router) if flags & ALIAS else echoes)
             # Elsewhere no router can have so many of the addresses that alias probes go to.
             if (block := getattr(router, "block", None)) and self.routers.is_most(block.identity):
                 gates.append(block.gates.get(None) or block.gates.setdefault(None, AliasGate()))
