@@ -94,7 +94,7 @@ class Contradictions:
         goes_round, key = is_other & comes_back, ix.pair_key(prefix, address)
         loops_there = np.isin(flow, flow[comes_back & is_last])
         is_one_loop = loops_there & ~np.isin(flow, flow[flows.have_switched()])
-        is_member = is_loop & (is_one_loop | ~self._outdated.covers(hops))
+        is_member = is_loop & (is_one_loop | ~(is_outdated := self._outdated.covers(hops)))
         is_known = np.where(goes_round, is_member, flows.past <= 0)
         is_known &= is_other
         beside = ix.pair_key(self._last_ids[prefix], address)
@@ -103,6 +103,8 @@ class Contradictions:
         # go round a loop by other links, and so may this one in its first turn.
         is_beyond = is_other & (flows.past > 0) & (is_own | (ending != Ending.REACHED) & ~is_loop)
         is_beyond &= ~is_loop | (flows.past >= SHORTEST_TURN) | flows.have_switched()
+        # No outage makes a target answer, so what lay further before a change was a longer way.
+        is_beyond &= (ending != Ending.REACHED) | ~is_outdated
         is_beyond &= is_own | ~loops_there  # it loops for some others
         is_beyond &= ~wavers & (find(known, beside) == NONE)
         is_beyond &= ~among(key, _brief(key[is_beyond], flows.time[is_beyond], key[goes_round]))
