@@ -61,7 +61,7 @@ def traced_share(result):
         weather.loss,
         weather.flapping_agents,
         pytest.param(weather.killed_shards, marks=SLOW),
-        pytest.param(weather.lossy_links, marks=SLOW),
+        weather.lossy_links,
         pytest.param(weather.flapping_routes, marks=SLOW),
     ],
 )
