@@ -33,6 +33,7 @@ SHARE, SPARED_SHARE = 0.35, 0.2
 TIGHT_SHARE = 0.05  # where a reply takes tens of times as long as the other end's
 FIRST_REPEATS = 3  # at each end of a suspect pair, at which most impostors fall
 WAVES, WIDEST_WAVE = 7, 96  # enough where a third of the replies are lost
+SLACK = 0.25  # of the needed weight: so much more is planned for each wave that fell short
 LEAST_OVERLAP = 0.1  # of packets that seem to meet both ends; no proof of fewer would end in time
 # Of the repeats at each end. From here on a proof takes more than its waves: thousands at a half.
 HEAVY_LOSS, LEAST_ASKED = 0.38, 6
@@ -132,16 +133,33 @@ def _is_lossy(near: _End, far: _End, *, is_expected: bool) -> bool:
     return is_shared and lost > HEAVY_LOSS * asked + by_chance
 
 
+def _expected(so_far: tuple[int, int], more: int) -> tuple[int, int]:
+    """An end's answers and losses after so many more repeats."""
+    answered, lost = so_far
+    loses = math.ceil(more * lost / max(answered + lost, 1))
+    return answered + more - loses, lost + loses
+
+
 @cache
 def _repeats(
-    spared: tuple[int, int], willing: tuple[int, int], share: float, needed: int
+    spared: tuple[int, int], willing: tuple[int, int], share: float, needed: int, wave: int
 ) -> tuple[int, int]:
-    """How often to ask each end, given its answers and losses so far. After losses, waves grow."""
+    """How often to ask each end, given its answers and losses so far. After losses a wave grows,
+    up to all earlier answers, until it would do even if losses went on.
+
+    >>> _repeats((53, 6), (7, 0), SHARE, rules.SUSPECT_WEIGHT, 1)
+    (1, 9)
+    """
     (own, own_lost), (other, other_lost) = spared, willing
-    least = own + other if own_lost + other_lost > 1 else 0
+    most = own + other if rules.is_patchy(own_lost + other_lost) else 0
+    planned = needed * (1 + SLACK * wave)
     here = there = 1  # the two must answer in overlapping times
     while here + there < WIDEST_WAVE and (
-        here + there < least or _weight(own + here, own_lost, other + there, other_lost) < needed
+        _weight(own + here, own_lost, other + there, other_lost) < needed
+        or (
+            here + there < most
+            and _weight(*_expected(spared, here), *_expected(willing, there)) < planned
+        )
     ):
         if own + here < share * (own + here + other + there):
             here += 1
@@ -490,7 +508,7 @@ class Proving:
             is_suspect = tainted or self._is_suspect(pair)
             spared, willing, share = self._shares(near, far)
             needed = rules.weight_needed(is_suspect)
-            repeats = _repeats(spared.prospect, willing.prospect, share, needed)
+            repeats = _repeats(spared.prospect, willing.prospect, share, needed, wave)
             if is_suspect and not wave:
                 repeats = FIRST_REPEATS, FIRST_REPEATS
             answered, lost = near.answered + far.answered, near.unanswered + far.unanswered
