@@ -83,7 +83,7 @@ class Backoff:
     def __init__(self, sample: Sample, trouble: Sample, now: float) -> None:
         at, missed = trouble.probes["at"], trouble.missed
         self.vantages = np.unique(trouble.probes["vantage"][missed])
-        self.misses = int(missed.sum())  # that called for it
+        self.trouble_at = float(at[0])
         self.lost = 0.0  # misses for each reply that came all the same
         self.odds = float(missed.sum() / (~missed).sum())
         # A window may stay shut for so long, and a flapping route may work for so long.
@@ -95,6 +95,8 @@ class Backoff:
         rate = max(_answered_rate(at, missed), _refill_rate(at, missed), sustained)
         self._halvings, self._ends_at = 0, now + 2 * self.period_s + PATIENCE_S
         self.restart(now, rate)
+        # Stalls leave long calms too, so a cure must outlast any that came without it.
+        self._calm = _longest_calm(sample, self.rate)
 
     def restart(self, now: float, rate: float) -> None:
         self._began, self.rate = now, max(float(f"{rate:.2g}"), LEAST_RATE)
@@ -113,7 +115,7 @@ class Backoff:
             DOUBT * min(self.odds / (1 + self.odds), 0.5),
         )
         nats = answered * math.log((1 - part / CURE) / (1 - part)) - missed * math.log(CURE)
-        if nats >= CURED_NATS and self._spans_a_period(at[counted]):
+        if nats >= CURED_NATS and answered > self._calm and self._spans_a_period(at[counted]):
             return Verdict.CURED
         if nats <= -FUTILE_NATS and missed + answered >= FEWEST_PROBES:
             if BETTER * missed > self.odds * answered or self._halvings == MOST_HALVINGS:
@@ -135,6 +137,13 @@ def _shut_s(at: Reals, missed: Mask) -> float:
     edges = np.flatnonzero(np.diff(missed, prepend=False, append=False)).reshape(-1, 2)
     first, after = edges[edges[:, 1] - edges[:, 0] >= LONG_RUN].T
     return float((at[np.minimum(after, len(at) - 1)] - at[first]).max(initial=0))
+
+
+def _longest_calm(sample: Sample, rate: float) -> int:
+    """The most replies between two misses that came faster than `rate`."""
+    at, calms = sample.probes["at"][~sample.missed], np.cumsum(sample.missed)[~sample.missed]
+    is_fast = np.arange(len(at)) - at.searchsorted(at - 1) >= rate
+    return int(np.bincount(calms[is_fast]).max(initial=0))
 
 
 def _answered_rate(at: Reals, missed: Mask) -> float:

@@ -172,8 +172,11 @@ def _fit(
     lost, usual = missed.sum() - drops, answered.sum() - lucky
     nats = _nats(drops, lucky, lost, usual)
     refills = np.where(is_empty[..., missed], replies_before[missed], -1)
+    given = refills.max(axis=2) - np.where(refills < 0, len(probes), refills).min(axis=2)
     refills = (np.diff(np.maximum.accumulate(refills, axis=2), prepend=-1) > 0).sum(axis=2)
     holds = (nats >= needed[:, None]) & (refills * NATS >= needed[:, None] * REFILLS)
+    # Some deep bucket runs dry just as any spell of loss begins. A true one stays dry for long.
+    holds &= given >= most[:, None] - LARGEST_BURST
     holds &= (drops * usual > lost * lucky) & (drops > lucky)
     holds &= is_empty[..., sure].sum(axis=2) >= max(SURE_MISSES, sure.sum() / 2)
     scores = (drops - lucky + (NATS - needed[:, None]) / NATS_PER_MISS) * holds

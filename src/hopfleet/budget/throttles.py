@@ -19,7 +19,7 @@ SAMPLED_REPLIES = 2_048
 LEAST_SURE = 6
 MOST = 0.9  # of the misses, which make a limit one for that vantage or for Unreachables
 PIECES_PART = 1.0  # misses for each reply
-CONVINCING_MISSES, RETURN_S = 80, 10.0  # a cure of fewer is confirmed by lifting it
+CONVINCING_MISSES, RETURN_S = 80, 10.0  # a cure of fewer sure ones is confirmed by lifting it
 LOOK_S = 1.0
 FIRST_TESTS, RECENT_TESTS = 2, 15
 LOSS_MARGIN, MOST_LOST = 1.6, 1.0
@@ -100,7 +100,7 @@ class Throttles:
                 is_usual = throttle.backoff.odds < self.usual(throttle.addresses)
                 (self.end if is_usual else self._hold)(throttle)
                 continue
-            elif verdict is Verdict.CURED and throttle.backoff.misses < CONVINCING_MISSES:
+            elif verdict is Verdict.CURED and not self._is_convincing(throttle):
                 throttle.released, throttle.gate.slot_s = now, 0
                 continue
             self.end(throttle)
@@ -109,6 +109,11 @@ class Throttles:
                 yield throttle
             else:
                 self.fail(throttle.addresses, throttle.backoff)
+
+    def _is_convincing(self, throttle: Throttle) -> bool:
+        misses = self._misses.of(throttle.addresses)
+        since = throttle.backoff.trouble_at
+        return sum(is_sure for _, at, *_, is_sure in misses if at >= since) >= CONVINCING_MISSES
 
     def _confirm(self, throttle: Throttle, sample: Sample) -> Verdict:
         """A route that was withdrawn for a while seems cured too. A limit's misses return."""
