@@ -83,6 +83,7 @@ Each entry gives a problem, the options that were tried, and their figures at th
 - [Answering a live trace into silence](changes/provisional-ends.md)
 - [Telling loss from a limit on replies](changes/loss.md)
 - [Names, slow links and planned work](changes/maintenance.md)
+- [Side maps](changes/side-maps.md)
 - [Rejected ideas](rejected/warm-rounds.md)
 
 ## Time and scale

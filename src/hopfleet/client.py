@@ -122,6 +122,14 @@ class Client:
         """As `hopfleet round`, with a token that may operate. It is never sent twice."""
         return self._order(Obeyed, "/v1/commands", {"action": action, "source": source})
 
+    def start_side_map(self, origins: Sequence[int] = (), vantages: Sequence[str] = ()) -> Obeyed:
+        """A round of only these, whose map never becomes the latest. It has that round's number
+        once `status().side_version` says so."""
+        if not (origins or vantages):
+            raise InputError("a side map needs origins or vantages")
+        order = {"action": "start", "origins": origins, "vantages": vantages}
+        return self._order(Obeyed, "/v1/commands", order)
+
     def preview_reload(self, source: str | None = None) -> Preview:
         """What a reload would change, with a token that may operate."""
         return self._call(Preview, "/v1/commands/preview", {"action": "reload", "source": source})

@@ -7,6 +7,8 @@ from playwright.sync_api import expect
 
 from hopfleet.api.backend import SavedMaps
 from hopfleet.core.findings import Ending
+from hopfleet.core.job import Focus
+from hopfleet.mapfile.manifest import write_manifest
 from tests.support.maps import Sketch, ip, prefix
 
 LONG = list(range(100, 140))
@@ -123,3 +125,15 @@ def test_inferred_hops_and_ways_round_say_what_they_rest_on(page, url):
         "title", re.compile("1 flow to this prefix")
     )
     expect(page.locator("#router")).to_contain_text("0have a way round that they took")
+
+
+def test_a_side_map_says_what_it_has_and_is_not_the_latest(page, serve, rounds, tmp_path):
+    sketch = Sketch(1, vantages=1)
+    sketch.route(0, 0, LONG, Ending.DARK)
+    write_manifest(tmp_path, sketch.build(tmp_path, 3).manifest.as_side(Focus((64500,))))
+    page.goto(serve(SavedMaps([*rounds, tmp_path])))
+    expect(page.locator("#version option").first).to_have_text("Map 2, latest")
+    page.locator("#version").select_option("3")
+    expect(page.locator("#summary")).to_contain_text("side map, with only AS64500 from all")
+    expect(page.locator("#changes")).to_contain_text("0 added, 0 removed")
+    expect(page.locator("#changes")).to_contain_text("Map 3 is a side map of AS64500")

@@ -5,6 +5,7 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta
 
+from hopfleet.inputs.fields import MAX_ASN
 from hopfleet.maps.answers import Kind
 
 HEALTH = "/healthz"
@@ -74,6 +75,9 @@ class DrainCheckRequest(DrainRequest):
 class CommandRequest(msgspec.Struct, forbid_unknown_fields=True):
     action: Literal["start", "pause", "resume", "cancel", "reload"]
     source: str | None = None  # for a reload: take this replica's files as they are
+    # For a start. With either, the round makes a side map of only these.
+    origins: tuple[Annotated[int, Meta(ge=1, le=MAX_ASN)], ...] = ()
+    vantages: tuple[str, ...] = ()
 
 
 class TraceRequest(msgspec.Struct, forbid_unknown_fields=True):

@@ -20,7 +20,7 @@ from hopfleet.api.calls import CALLER, COMMANDS, Call, Routes
 from hopfleet.api.library import LOOKUP_TIMEOUT_S
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Router, Vantage
-from hopfleet.core.orders import Command, Obeyed, Order, Preview
+from hopfleet.core.orders import Command, Obeyed, Order, Preview, focus_of
 from hopfleet.core.status import FleetStatus
 from hopfleet.events.touching import with_events
 from hopfleet.inputs import parse_pairs
@@ -375,8 +375,9 @@ async def command(call: Call, body: answers.CommandRequest) -> Obeyed:
     """What `hopfleet round` does."""
     if body.source and body.action != "reload":
         raise InputError("`source` goes with a reload")
+    side = focus_of(body.action, body.origins, body.vantages)
     return await call.backend.command(
-        Order(Command(body.action), call.request[CALLER], body.source)
+        Order(Command(body.action), call.request[CALLER], body.source, side)
     )
 
 

@@ -10,7 +10,7 @@ import typer
 from hopfleet.cli.options import AsJson, ConfigFile, Coordinators, Credentials, SavedStateDir, show
 from hopfleet.cli.sources import Apis, Source, find_client, find_fleet
 from hopfleet.core.errors import InputError
-from hopfleet.core.orders import Command, Order
+from hopfleet.core.orders import Command, Order, focus_of
 
 if TYPE_CHECKING:
     from hopfleet.coordinator.operator import Operator
@@ -101,6 +101,14 @@ def round_(
             "--from", metavar="NAME", help="With reload: take this replica's files as they are."
         ),
     ] = None,
+    origin: Annotated[
+        list[str] | None,
+        typer.Option(metavar="AS", help="With start: make a side map of this origin's targets."),
+    ] = None,
+    vantage: Annotated[
+        list[str] | None,
+        typer.Option(metavar="NAME", help="With start: make a side map from this vantage."),
+    ] = None,
     as_json: AsJson = False,
 ) -> None:
     """Start, pause, resume or cancel a round, or reload its files.
@@ -109,12 +117,21 @@ def round_(
     they were edited. Budgets and the blocklist apply within 4 s, new vantages once the shards have
     restarted, and targets from the next round. Only a reload lifts a block or raises a budget,
     and it says so. With --api it needs no certificate, but a HOPFLEET_TOKEN that may operate.
+
+    --origin and --vantage may be repeated. A side map is for `diff`, and never becomes the latest.
     """
     from hopfleet.control.role_lease import TERM_S
     from hopfleet.coordinator import calls
     from hopfleet.coordinator.rounds import render
     from hopfleet.fleet.one_round import has_made
+    from hopfleet.inputs.fields import parse_asn
 
+    try:
+        side = focus_of(action, map(parse_asn, origin or ()), vantage or ())
+    except ValueError as error:
+        raise InputError(f"--origin: {error}") from None
+    if side and dry_run:
+        raise InputError("--dry-run estimates only a whole round")
     if dry_run and action not in ("start", "reload"):
         raise InputError("--dry-run goes with `round start` and `round reload`")
     if replica and action != "reload":
@@ -133,15 +150,19 @@ def round_(
     if api:
         from hopfleet.client import Client
 
-        obeyed = Client(api, credentials).command(action, replica)
+        client = Client(api, credentials)
+        if side:
+            obeyed = client.start_side_map(side.origins, side.vantages)
+        else:
+            obeyed = client.command(action, replica)
     else:
         fleet = find_operator(config, state, coordinator, credentials)
         if dry_run:
             return show([fleet.ask(calls.FORECAST, None)], as_json, render.forecast)
-        obeyed = fleet.ask(calls.COMMAND, Order(Command(action), whoami(), replica))
+        obeyed = fleet.ask(calls.COMMAND, Order(Command(action), whoami(), replica, side))
     number, source = obeyed.round, obeyed.source
     said = {
-        "start": f"Round {number} has started.",
+        "start": f"Round {number} has started{f', for a side map of {side}' if side else ''}.",
         "pause": f"Paused. The last probe leaves within {TERM_S:g} seconds.",
         "resume": "Resumed.",
         "cancel": f"Round {number} is cancelled, and will publish what it has saved.",
@@ -153,7 +174,7 @@ def round_(
     if wait:
         fleet.wait_for_map(number, lambda: state is not None and has_made(state, number))
         said += f" Map {number} is published."
-    answer = {"action": action, "round": number, "published": wait, "source": source}
+    answer = {"action": action, "round": number, "published": wait, "source": source, "side": side}
     show([answer | {"notes": obeyed.notes}], as_json, lambda _: [said, *obeyed.notes])
 
 

@@ -11,6 +11,7 @@ from hopfleet.store import NotKept, Store
 
 
 class Worth(IntEnum):
+    SIDE = -1
     EMPTY = 0  # an outage's
     BLANK = 1  # may be the latest, but traced nothing, as when it was cancelled at once
     CANCELLED = 2  # after it had traced something
@@ -80,10 +81,16 @@ class Catalogue:
             except (NotKept, msgspec.DecodeError):  # it may have been the latest
                 self._worths[version] = Worth.GOOD
             else:
-                untraced = Worth.EMPTY if manifest.is_empty else Worth.BLANK
-                traced = Worth.CANCELLED if manifest.cancelled else Worth.GOOD
-                self._worths[version] = traced if manifest.traced else untraced
+                self._worths[version] = _worth_of(manifest)
         return self._worths[version]
+
+
+def _worth_of(manifest: Manifest) -> Worth:
+    if manifest.side:
+        return Worth.SIDE
+    if not manifest.traced:
+        return Worth.EMPTY if manifest.is_empty else Worth.BLANK
+    return Worth.CANCELLED if manifest.cancelled else Worth.GOOD
 
 
 def worth_keeping(worths: Mapping[int, Worth], keep_maps: int) -> set[int]:
@@ -91,15 +98,16 @@ def worth_keeping(worths: Mapping[int, Worth], keep_maps: int) -> set[int]:
     and the last empty ones to one more, unless they are older than all of a full set.
 
     Cancelled ones count as good. But they never oust the last whole map before the latest, which
-    the monitor and `diff` go by.
+    the monitor and `diff` go by. Side maps oust only each other, past `keep_maps` of their own.
     """
-    whole, cancelled, blank, empty = (
+    whole, cancelled, blank, empty, side = (
         sorted((version for version in worths if worths[version] is worth), reverse=True)
-        for worth in (Worth.GOOD, Worth.CANCELLED, Worth.BLANK, Worth.EMPTY)
+        for worth in sorted(Worth, reverse=True)
     )
     latest = sorted(whole + cancelled + blank)[-1:]
     baseline = [each for each in whole if each not in latest][:1]
     ranked = dict.fromkeys(baseline + sorted(whole + cancelled, reverse=True) + blank)
     kept = {*[*ranked][:keep_maps], *latest}
     first = min(kept) if len(kept) >= keep_maps else 0
-    return kept.union([each for each in empty if each > first][: keep_maps + 1 - len(kept)])
+    empty, side = ([each for each in some if each > first] for some in (empty, side))
+    return kept.union(empty[: keep_maps + 1 - len(kept)], side[:keep_maps])

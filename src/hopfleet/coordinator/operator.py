@@ -47,7 +47,7 @@ class Operator:
         while True:
             with suppress(Unavailable):  # the leader failed while it answered
                 status = await self._ask(calls.FLEET_STATUS, None)
-                if (status.version or 0) >= version:
+                if (status.version or 0) >= version or status.side_version == version:
                     return
                 if not (status.round and status.round.number <= version):
                     raise HopfleetError(status.problem or f"round {version} ended without a map")

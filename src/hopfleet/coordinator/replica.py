@@ -435,7 +435,7 @@ class _Replica:
             return
         await self._until_made(version)
         while True:  # a fleet that stays may be told to run more rounds
-            version = self._view.state.last_published
+            version = self._view.state.last_whole
             async with self._view.store.open_map(version) as directory:
                 self._map_dir, self._map_version = str(directory), version
                 await self._until_made(version + 1)

@@ -20,7 +20,7 @@ from msgspec.structs import replace
 from hopfleet.control.role_lease import ERA_KEY, holders
 from hopfleet.control.store import ControlStore
 from hopfleet.core.history import History, Kept
-from hopfleet.core.job import Schedule
+from hopfleet.core.job import Schedule, Settings
 from hopfleet.mapfile.manifest import Manifest, latest_of
 from hopfleet.net import Unavailable
 from hopfleet.store import Descent, Pause
@@ -76,6 +76,13 @@ class Round(msgspec.Struct, frozen=True):
     is_failing: bool = False  # the last builder failed, and not for its disk
     unbuilt: str | None = None  # why it gets no whole map
     is_owed: bool = False  # a restore ended one unfinished, so the next begins at once in its place
+    side: str = ""  # what it maps, if that is a side map
+
+    @classmethod
+    def of(cls, number: int, settings: Settings) -> "Round":
+        """As it begins."""
+        side = str(settings.side or "")
+        return cls(number, Phase.PROBING, settings.started, settings.shards, side=side)
 
 
 class Duty(NamedTuple):
@@ -101,6 +108,8 @@ class State(msgspec.Struct, frozen=True):
     manifest: Manifest | None = None  # of the latest map, abridged
     empty: int = 0  # the last round, if it traced nothing and so left `manifest` as it was
     held_back: str = ""  # or what it lacked of that map
+    side: int = 0  # the last side map
+    counted_from: float = 0.0  # by the schedule, while the latest round is a side round
     revision: int = 0  # changes when shards have to read the job again
     paused: bool = False
     pause: Pause = Pause()  # the last order that `paused` has followed
@@ -141,6 +150,16 @@ class State(msgspec.Struct, frozen=True):
         return self.latest_round - (self.phase is not Phase.PUBLISHED)
 
     @property
+    def last_whole(self) -> int:
+        """The last map that is no side map, even if it is empty."""
+        return self.empty or self.version
+
+    @property
+    def last_start(self) -> float:
+        """A side round shifts no other."""
+        return self.round.started if self.round and not self.round.side else self.counted_from
+
+    @property
     def outage(self) -> str | None:
         if self.round and self.round.unbuilt:
             return f"round {self.round.number} gets no whole map: {self.round.unbuilt}"
@@ -157,10 +176,14 @@ class State(msgspec.Struct, frozen=True):
     @property
     def failure(self) -> str | None:
         """Why the latest round ended without a map, for all that its builders could do."""
-        return self.outage if self.round and self.round.lost and self.round.unbuilt else None
+        round = self.round
+        return self.outage if round and round.lost and round.unbuilt and not round.side else None
 
     def has_made(self, version: int) -> bool:
-        """Whether that map or a later one is there, and no round is running."""
+        """Whether that map or a later one is there, and no round is running. A side round's is
+        neither."""
+        if self.round and self.round.side:
+            return self.phase is Phase.PUBLISHED and self.last_whole >= version
         done = self.phase is Phase.PUBLISHED and self.latest_round >= version
         return done and not (self.round and self.round.lost)
 
@@ -192,7 +215,10 @@ class State(msgspec.Struct, frozen=True):
             return 0.0
         if not schedule.every_s:
             return None
-        return schedule.after(self.round.started) if self.round else 0.0
+        return schedule.after(self.last_start) if self.round else 0.0
+
+    def begun(self, round: Round) -> "State":
+        return replace(self, round=round, counted_from=self.last_start if round.side else 0.0)
 
     def sealed(self, *, cancelled: bool = False) -> "State":
         assert self.phase is Phase.PROBING
@@ -208,8 +234,11 @@ class State(msgspec.Struct, frozen=True):
         return replace(self, round=replace(self.round, **changes))
 
     def published(self, manifest: Manifest) -> "State":
-        round = Round(manifest.version, Phase.PUBLISHED, manifest.started)
-        state = replace(self, round=round, stuck=None)
+        side = str(manifest.side or "")
+        round = Round(manifest.version, Phase.PUBLISHED, manifest.started, side=side)
+        state = replace(self.begun(round), stuck=None)
+        if side:
+            return replace(state, side=round.number)
         if self.manifest and latest_of([manifest, self.manifest]) is not manifest:
             return replace(state, empty=round.number, held_back=manifest.held_back or "")
         named = dict(islice(manifest.missing.vantages.items(), NAMED_VANTAGES))
@@ -220,7 +249,8 @@ class State(msgspec.Struct, frozen=True):
         """That round has no map. Its number is used up, and the next one is due at once, unless
         it was the builder that failed: that is likely to happen again."""
         started = self.round.started if self.round and unbuilt else 0.0
-        round = Round(number, Phase.PUBLISHED, started, lost=True, unbuilt=unbuilt)
+        side = self.round.side if self.round and self.round.number == number else ""
+        round = Round(number, Phase.PUBLISHED, started, lost=True, unbuilt=unbuilt, side=side)
         return replace(self, round=round, stuck=None)
 
 

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field, fields, replace
 from typing import TYPE_CHECKING, Literal, TypeAlias
 
@@ -12,6 +13,8 @@ from hopfleet.core.addresses import Address, text
 if TYPE_CHECKING:  # agents import this module, and stay small without numpy
     import numpy as np
     from numpy.typing import NDArray
+
+NAMED = 3  # of a side map's origins, or vantages, in its description
 
 
 class Budget(msgspec.Struct, frozen=True):
@@ -53,6 +56,21 @@ class Edition(msgspec.Struct, frozen=True):
     replaces: tuple[int, ...] = ()
 
 
+class Focus(msgspec.Struct, frozen=True):
+    """What a side map has. Either part is everything if it is empty."""
+
+    origins: tuple[int, ...] = ()  # of its targets
+    vantages: tuple[str, ...] = ()
+
+    def __str__(self) -> str:
+        origins, vantages = _some([f"AS{each}" for each in self.origins]), _some(self.vantages)
+        return f"{origins or 'all targets'} from {vantages or 'all vantages'}"
+
+
+def _some(names: Sequence[str]) -> str:
+    return ", ".join(names[:NAMED]) + f" and {len(names) - NAMED:,} more" * (len(names) > NAMED)
+
+
 class Settings(msgspec.Struct, frozen=True, kw_only=True):
     budget: Budget = Budget()  # of routers outside the inventory
     share: float = 0.5  # of each budget, the most that the fleet may use
@@ -64,6 +82,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     is_elastic: bool = False  # a round gets as many shards as the fleet's machines have room for
     seed: int = 0
     started: float = 0.0  # Unix time at which the round began
+    side: Focus | None = None  # of a round whose map never becomes the latest
 
 
 class Origins(msgspec.Struct, frozen=True):
@@ -160,6 +179,18 @@ class Job:
         none = Targets(*(getattr(self.targets, each.name)[:0].copy() for each in fields(Targets)))
         settings = msgspec.structs.replace(self.settings, shards=1)
         return replace(self, targets=none, settings=settings, watched=())
+
+    def as_mapped(self) -> Job:
+        """Without the vantages that have no part in a side map, which are the last."""
+        if not (self.settings.side and (count := len(self.settings.side.vantages))):
+            return self
+        return replace(
+            self,
+            vantages=self.vantages[:count],
+            departed=tuple(each for each in self.departed if each < count),
+            watched=tuple(each for each in self.watched if each[0] < count),
+            withdrawn=tuple(each for each in self.withdrawn if each[0] < count),
+        )
 
     @property
     def schedule(self) -> Schedule | None:

@@ -1,8 +1,12 @@
 """What an operator tells a fleet to do, and its answer."""
 
+from collections.abc import Iterable
 from enum import StrEnum
 
 import msgspec
+
+from hopfleet.core.errors import InputError
+from hopfleet.core.job import Focus
 
 
 class Command(StrEnum):
@@ -20,6 +24,19 @@ class Order(msgspec.Struct, frozen=True):
     command: Command
     by: str = "the operator"  # for the log
     source: str | None = None  # the replica whose files a reload must take as they are
+    side: Focus | None = None  # of the round to start
+
+
+def focus_of(action: str, origins: Iterable[int], vantages: Iterable[str]) -> Focus | None:
+    """Each name once. Without any, a round is whole."""
+    focus = Focus((*dict.fromkeys(origins),), (*dict.fromkeys(vantages),))
+    if focus == Focus():
+        return None
+    if action != Command.START:
+        raise InputError("origins and vantages go with the start of a round")
+    if 0 in focus.origins:
+        raise InputError("0 is no AS's number")
+    return focus
 
 
 class Difference(msgspec.Struct):

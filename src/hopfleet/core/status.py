@@ -39,6 +39,7 @@ class AgentStatus(msgspec.Struct):
 
 class RoundStatus(msgspec.Struct, kw_only=True):
     number: int
+    side: str | None = None  # what it maps, if that is a side map
     phase: str  # such as "probing", "paused" or "publishing"
     started: float  # Unix time, like the other moments
     expected_end: float | None = None
@@ -57,6 +58,7 @@ class RoundStatus(msgspec.Struct, kw_only=True):
 class FleetStatus(msgspec.Struct, kw_only=True):
     time: float
     version: int | None = None  # of the latest map
+    side_version: int | None = None  # of the last side map
     round: RoundStatus | None = None  # None between rounds
     next_round: float | None = None
     paused: bool = False

@@ -10,6 +10,7 @@ from pathlib import Path
 import msgspec
 
 from hopfleet.core.errors import InputError
+from hopfleet.core.job import Focus
 from hopfleet.core.loads import Load
 
 FORMAT = 2
@@ -84,6 +85,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     missing: Missing = Missing()
     cancelled_in_outage: bool | msgspec.UnsetType = msgspec.UNSET
     held_back: str | msgspec.UnsetType = msgspec.UNSET  # what it lacks of the last map
+    side: Focus | msgspec.UnsetType = msgspec.UNSET  # all that a side map has
     # The seconds after which each equal part of the probes had been sent, without pauses. The last
     # is the round's end.
     course: tuple[float, ...] = ()
@@ -108,7 +110,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def is_empty(self) -> bool:
         """Whether an outage left it without a traced target, or without most of what the last map
-        had. It then replaces no other map."""
+        had, or it is a side map. It then replaces no other map."""
         if self.held_back:
             return True
         if self.cancelled:
@@ -119,6 +121,10 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     def emptiness(self) -> str:
         """Of one that `is_empty`, to follow its round's name."""
         return f"lacks {self.held_back}" if self.held_back else "traced nothing"
+
+    def as_side(self, focus: Focus) -> "Manifest":
+        """It is `held_back` too, which is all that earlier releases' readers know of."""
+        return msgspec.structs.replace(self, side=focus, held_back=f"all but {focus}")
 
     def judged(self) -> "Manifest":
         """A round that was cancelled needs a sign of an outage, or it may only have been short.

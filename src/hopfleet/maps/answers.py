@@ -439,6 +439,7 @@ class Diff(msgspec.Struct):
     unconfirmed_count: int
     unconfirmed: list[Reroute]
     partial: list[int] = []  # those of the two maps that are
+    sides: dict[int, str] = {}  # those that are side maps, and all that each has
 
 
 class PathVersion(msgspec.Struct):

@@ -90,8 +90,8 @@ def diff(
         endings=_endings(old, new, ended, counterparts[ended], page),
         moved_count=len(moved),
         moved=_moves(old, new, moved[page], counterparts[moved[page]]),
-        vantages_added=[] if only.vantage else sorted(new.vantage_ids.keys() - old.vantage_ids),
-        vantages_removed=[] if only.vantage else sorted(old.vantage_ids.keys() - new.vantage_ids),
+        vantages_added=scope.vantages_of_only(both.new),
+        vantages_removed=scope.vantages_of_only(both.old),
         targets_added=int(scope.new_targets.sum()) - len(common),
         targets_removed=int(scope.old_targets.sum()) - len(common),
         newly_unfinished=int((was & ~now).sum()),
@@ -109,6 +109,7 @@ def diff(
         unconfirmed_count=len(tally.unconfirmed),
         unconfirmed=tally.reroutes(tally.unconfirmed, page),
         partial=[each.manifest.version for each in (old, new) if each.manifest.partial],
+        sides={it.version: str(it.side) for it in (old.manifest, new.manifest) if it.side},
     )
 
 

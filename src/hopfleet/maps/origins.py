@@ -18,7 +18,7 @@ class Announcements:
 
     def __init__(self, index: ix.Index, table: Origins) -> None:
         self._index, prefixes = index, index.prefixes
-        self._routes = PrefixTable(np.frombuffer(table.keys, KEY)), np.frombuffer(table.asns, ">u4")
+        self._routes = _routes(table)
         self._targets = PrefixTable(prefixes.key, prefixes.order), prefixes.asn
 
     def of_addresses(self, ids: Array) -> Array:
@@ -52,6 +52,15 @@ class Announcements:
         for ids, found in zip(parts, in_threads(self.of_addresses, parts), strict=True):
             asns[ids] = found
         return asns
+
+
+def origins_of(keys: Array, listed: Array, table: Origins) -> Array:
+    """As `of_targets`, before there is a map. It fills in the `listed` ones."""
+    return _filled(listed, keys, *_routes(table))
+
+
+def _routes(table: Origins) -> tuple[PrefixTable, Array]:
+    return PrefixTable(np.frombuffer(table.keys, KEY)), np.frombuffer(table.asns, ">u4")
 
 
 def _filled(asns: Array, keys: Array, table: PrefixTable, origins: Array) -> Array:

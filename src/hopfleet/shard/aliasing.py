@@ -27,7 +27,7 @@ LANDMARK_RANK = -32  # before all other Echoes
 
 class Aliasing:
     def __init__(self, prober: Dispatcher, job: Job, random: Random, saved: Iterable[Row]) -> None:
-        self._prober, self._random = prober, random
+        self._prober, self._random, self._vantages = prober, random, len(job.vantages)
         self._landmarks = [n * len(job.vantages) // LANDMARKS for n in range(LANDMARKS)]
         self._has_replaced = False
         self._listed = {
@@ -54,6 +54,11 @@ class Aliasing:
     @property
     def idle(self) -> bool:
         return self._resolver.is_finished and not self._locating
+
+    @property
+    def _alive(self) -> list[int]:
+        """Of the job's vantages. A side round's prober has more."""
+        return [each for each in self._prober.lease_issuer.alive if each < self._vantages]
 
     def follow(self, advice: Advice) -> None:
         if advice.keeper != self._keeper:  # it knows no places, and tells all sightings again
@@ -91,7 +96,7 @@ class Aliasing:
     def vantage_for(self, address: Address) -> int:
         vantage, lease_issuer = self._seen_by.get(address), self._prober.lease_issuer
         if vantage is None or not lease_issuer.is_alive(vantage):
-            return self._random.choice(lease_issuer.alive or [0])
+            return self._random.choice(self._alive or [0])
         return vantage
 
     def save(self, result: Result, reading: Reading) -> None:
@@ -139,7 +144,7 @@ class Aliasing:
         while prober.attendance.is_awaited(self._landmarks[landmark], self.now):
             await prober.sleep(POLL_S)
         if not (self._has_replaced or prober.lease_issuer.is_alive(self._landmarks[landmark])):
-            spares = [each for each in prober.lease_issuer.alive if each not in self._landmarks]
+            spares = [each for each in self._alive if each not in self._landmarks]
             if spares:
                 self._landmarks[landmark], self._has_replaced = spares[0], True
         return self._landmarks[landmark]

@@ -7,6 +7,7 @@ from itertools import islice
 from hopfleet.budget.keeper.news import read_rows, write_news
 from hopfleet.budget.keeper.reports import Advice, Cursors, News, Report
 from hopfleet.budget.pricing.gauges import SHORTEST_ROUND_S
+from hopfleet.core.addresses import Address
 from hopfleet.core.reports import RouterLoad
 from hopfleet.planner.probing import Plan, Row
 from hopfleet.shard.dispatcher import Dispatcher
@@ -18,7 +19,10 @@ LAG_LIMITS_MS = (250, 500, 750, 1_000, 1_500, 2_000, 5_000)  # news is counted b
 
 
 class KeeperClient:
-    def __init__(self, prober: Dispatcher, plan: Plan, index: int) -> None:
+    def __init__(
+        self, prober: Dispatcher, plan: Plan, index: int, seen_by: dict[Address, int]
+    ) -> None:
+        self._seen_by = seen_by  # the interfaces whose aliases the round looks for, as in `Gauges`
         self.informed = False  # it has once had all the news
         self.has_heard_all = False  # every shard is done, and its news has arrived
         self.loads: list[RouterLoad] = []
@@ -41,14 +45,14 @@ class KeeperClient:
 
     def report(self, traced: bool) -> Report:
         gauges, news = self._prober.gauges, list(islice(self._outbox, MOST_NEWS_ITEMS))
-        unsent = len(gauges.seen_by) - self._sighted if self._keeper else 0
+        unsent = len(self._seen_by) - self._sighted if self._keeper else 0
         self._last = Report(
             shard=self._index,
             keeper=self._keeper,
             cursors=self._cursors,
             informed=self.informed,
             news=news,
-            sightings=dict(islice(reversed(gauges.seen_by.items()), unsent)),
+            sightings=dict(islice(reversed(self._seen_by.items()), unsent)),
             replies={} if self._is_known or not self._keeper else dict(gauges.replies),
             traced=traced and len(news) == len(self._outbox),
         )

@@ -37,6 +37,7 @@ from hopfleet.shard.live import trace_live
 from hopfleet.shard.live_counts import count_live
 from hopfleet.shard.live_turns import LiveTurns
 from hopfleet.shard.replay import Replay
+from hopfleet.shard.side import SideProber
 
 TICK_S, LATE_TICK_S = 0.02, 0.025
 REPORT_S = 0.1
@@ -112,19 +113,24 @@ class Shard:
         prober.attendance.excuse(job.departed)
         random = Random(f"{job.settings.seed} {round} {index} {epoch}")
         crashes.give_up(prober)
+        mapping: Prober = prober
+        seen_by, part = prober.gauges.seen_by, _part(job, index)
+        if job.settings.side:
+            mapping = side = SideProber(prober, len(part[0].vantages), tables)
+            seen_by = side.seen_by
         self.plan: Plan = crashes.last_plan()
         if not crashes.is_hopeless:
-            self.plan = make_plan(prober, *_part(job, index), random, tables, previous)
+            self.plan = make_plan(mapping, *part, random, tables, previous)
         for name in SHARED:  # the keeper passes on only the other shards'
             self.plan.follow(name, to_rows(tables[name]))
-        self._keeper_client = KeeperClient(prober, self.plan, index)
+        self._keeper_client = KeeperClient(prober, self.plan, index, seen_by)
         self._keeper_client.announce({"backlogs": to_rows(tables["backlogs"][-1:])})
         for batch in batches[-REPEATED_BATCHES:]:
             self._keeper_client.announce({n: to_rows(t) for n, t in batch.items() if n in TABLES})
         # Between rounds there are no targets, and nothing that it found would be saved.
         resolves = index == job.settings.shards - 1 and len(job.targets) and not crashes.is_hopeless
         aliases = to_rows(tables["aliases"])
-        self._aliasing = Aliasing(prober, job, random, aliases) if resolves else None
+        self._aliasing = Aliasing(prober, job.as_mapped(), random, aliases) if resolves else None
         self._tracing = prober.tasks.spawn(self._run())
         self._lingering = prober.tasks.spawn(self._linger())
 
@@ -297,7 +303,7 @@ def _of_this_release(batches: list[Findings]) -> Findings:
 
 def _part(job: Job, index: int) -> tuple[Job, int]:
     """The job and the shard's number, as its plan sees them."""
-    shards = job.settings.shards
+    job, shards = job.as_mapped(), job.settings.shards
     if shards < SPARE_SHARD_FROM:
         return job, index
     if index == shards - 1:

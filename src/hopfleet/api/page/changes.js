@@ -125,6 +125,7 @@ export function drawChanges({ manifest, only }, diff) {
       ". Targets: ",
       `${count(diff.targets_added)} added, ${count(diff.targets_removed)} removed, `,
       `${count(diff.newly_traced)} newly traced, ${count(diff.newly_unfinished)} newly unfinished.`,
+      Object.entries(diff.sides).map(([version, of]) => ` Map ${version} is a side map of ${of}, so nothing else is compared.`),
       diff.partial.map((version) => ` Changes may be missing from map ${version}, ${PARTIAL}.`),
       diff.vantages_added.length > 0 && ` Vantages added: ${diff.vantages_added.join(", ")}.`,
       diff.vantages_removed.length > 0 && ` Vantages removed: ${diff.vantages_removed.join(", ")}.`,

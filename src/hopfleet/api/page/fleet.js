@@ -41,6 +41,7 @@ function running(round, now) {
       ),
       bar(round.progress),
     ),
+    round.side && note(`A side map of ${round.side}.`),
     round.remark && note(`It is ${round.remark}.`),
     round.targets > 0 ? figures(round) : note(NO_FIGURES[round.phase] ?? NO_FIGURES.probing),
   ];
@@ -56,9 +57,10 @@ const figures = (round) =>
     stat(count(round.waiting), "deferred"),
   );
 
-const idle = ({ next_round: next, paused, time }) => [
+const idle = ({ next_round: next, paused, time, side_version: side, version }) => [
   html("h2", {}, "Between rounds", paused && html("span", { class: "chip warn" }, "paused")),
   note(next ? `The next starts in ${duration(next - time)}, ${moment(next)}.` : "None is scheduled."),
+  side > version && note(`Map ${side} is a side map, so map ${version} stays the latest.`),
 ];
 
 function agents(all) {

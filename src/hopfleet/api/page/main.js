@@ -146,6 +146,7 @@ function drawMap({ manifest, names }) {
     stat(count(manifest.routers), "routers"),
     stat(count(manifest.probes), "probes"),
     manifest.estimate && manifest.traced > 0 && accuracy(manifest),
+    manifest.side && html("span", { class: "chip warn" }, `side map, with ${manifest.held_back.replace("all but", "only")}`),
     manifest.partial && html("span", { class: "chip warn" }, "partial"),
     manifest.loads.some(({ dropping }) => dropping) && html("span", { class: "chip bad" }, "routers dropped replies"),
   );

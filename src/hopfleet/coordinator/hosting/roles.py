@@ -24,6 +24,7 @@ from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.detours import Route
 from hopfleet.coordinator.hosting.lease_renewal import LeaseRenewal, stop
 from hopfleet.coordinator.hosting.monitoring import monitor
+from hopfleet.coordinator.inputs import side_jobs
 from hopfleet.coordinator.processes import Died, ForkServer, Helper
 from hopfleet.coordinator.rounds.chores import last_map, saved_job
 from hopfleet.coordinator.rounds.reporting import FleetSink
@@ -194,7 +195,7 @@ class _Role:
 
     async def _load_job(self) -> Job:
         job = await saved_job(self.store, self.duty.round % STANDBY)
-        return job.without_targets() if self.duty.standby else job
+        return job.without_targets() if self.duty.standby else side_jobs.narrowed(job)
 
     async def _collect(self) -> NoReturn:
         """A planner makes no cycles, and walking its objects would stall it for seconds. But a
@@ -333,7 +334,8 @@ class _ShardRole(_Role):
             office = calls.Office(duty.round, self.vacancy.role, epoch)
             self._sink = FleetSink(self.config, self.replica, office)
         if previous and self._sink:
-            job = await saved_job(self.store, duty.round % STANDBY) if duty.standby else self.job
+            is_whole = not (duty.standby or self.job.settings.side)
+            job = self.job if is_whole else await saved_job(self.store, duty.round % STANDBY)
             if not (last := read_manifest(previous)).is_baseline:  # it may lack most links
                 previous = await self._map_before(last.version, self.held) or previous
             prober, has_round = self.planner.prober, not duty.standby

@@ -21,6 +21,7 @@ from hopfleet.coordinator import calls
 from hopfleet.coordinator.catalogue import Catalogue
 from hopfleet.coordinator.config import Config, fitting_shards
 from hopfleet.coordinator.detours import Route
+from hopfleet.coordinator.inputs import side_jobs
 from hopfleet.coordinator.inputs.copies import Edit, Survey, Unchosen, fingerprint, look
 from hopfleet.coordinator.inputs.forecast import forecast
 from hopfleet.coordinator.inputs.preview import changed_settings, differences
@@ -31,7 +32,7 @@ from hopfleet.coordinator.state import Phase, Round, State
 from hopfleet.core.blocklist import Blocklist
 from hopfleet.core.errors import InputError
 from hopfleet.core.history import Kept
-from hopfleet.core.job import Copy, Edition, Job, Schedule, Standing
+from hopfleet.core.job import Copy, Edition, Focus, Job, Schedule, Standing
 from hopfleet.core.orders import Preview
 from hopfleet.core.restraints import lifted
 from hopfleet.core.status import Forecast
@@ -69,22 +70,28 @@ class Wanted(NamedTuple):
 
 
 async def prepare(
-    config: Config, replica: str, _epoch: int, state: State, workers: Sequence[Machine] = ()
+    config: Config,
+    replica: str,
+    _epoch: int,
+    state: State,
+    workers: Sequence[Machine] = (),
+    side: Focus | None = None,
 ) -> Loaded:
     """Stage the inputs as the next round's job."""
     number = max(state.next_round, config.only_round or 0)
     loader = _Loader(config, replica, state)
     job, source, _ = await loader.wanted(await loader.saved(), asked=False)
+    side_jobs.check(job := _starting(job, side))
     if job.settings.is_elastic:
-        settings = replace(job.settings, shards=fitting_shards(job, workers))
-        job = dataclasses.replace(job, settings=settings)
-    name = await config.store(replica).stage_job(number, job := _starting(job))
-    round = Round(number, Phase.PROBING, job.settings.started, job.settings.shards)
+        shards = fitting_shards(side_jobs.narrowed(job).as_mapped(), workers)
+        job = dataclasses.replace(job, settings=replace(job.settings, shards=shards))
+    name = await config.store(replica).stage_job(number, job)
+    round = Round.of(number, job.settings)
     return Loaded(round, job.schedule, source, (), ((number, name),), loader.unread)
 
 
-def _starting(job: Job) -> Job:
-    return dataclasses.replace(job, settings=replace(job.settings, started=time.time()))
+def _starting(job: Job, side: Focus | None = None) -> Job:
+    return dataclasses.replace(job, settings=replace(job.settings, started=time.time(), side=side))
 
 
 async def revise(
@@ -163,6 +170,7 @@ def revised(job: Job, wanted: Job) -> Job:
         targets=confined(job.targets, Blocklist(wanted.blocklist)),
         watched=job.watched,
         withdrawn=job.withdrawn,
+        origins=job.origins if job.settings.side else wanted.origins,  # they choose its targets
         vantages=job.vantages + tuple(each for each in wanted.vantages if each.name not in names),
         departed=tuple(n for n, each in enumerate(job.vantages) if each.name not in staying),
         settings=replace(

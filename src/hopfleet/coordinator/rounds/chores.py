@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from hopfleet.builder.build import build
 from hopfleet.coordinator.catalogue import Catalogue
 from hopfleet.coordinator.config import Config
+from hopfleet.coordinator.inputs import side_jobs
 from hopfleet.coordinator.state import State
 from hopfleet.core.errors import InputError
 from hopfleet.core.findings import Findings
@@ -36,7 +37,7 @@ log = logging.getLogger(__name__)
 async def saved_job(store: Store, number: int) -> Job:
     if (job := await store.load_job(number)) is None:
         raise Lost(f"no replica has the job of round {number}")
-    return job
+    return side_jobs.seated(job)
 
 
 async def last_map(
@@ -69,6 +70,7 @@ async def publish(config: Config, replica: str, epoch: int, state: State) -> Man
     assert round
     began = time.monotonic()
     batches, job = await asyncio.gather(store.seal(round.number), saved_job(store, round.number))
+    job = side_jobs.narrowed(job).as_mapped()
     times, cancelled = (min(round.started, time.time()), time.time()), round.cancelled
     if round.unbuilt:
         batches, cancelled = batches.only(["hops"]), False
@@ -76,6 +78,8 @@ async def publish(config: Config, replica: str, epoch: int, state: State) -> Man
 
     def make(directory: Path, drafted: Callable[[], None]) -> None:
         made = build(job, findings, directory, round.number, *times, cancelled, drafted)
+        if side := job.settings.side:
+            write_manifest(directory, made := made.as_side(side))
         # A cancel, or a run of `hopfleet map`, is the operator's word that any map will do.
         if made.partial and not (made.is_empty or cancelled or round.number == config.only_round):
             comparing = asyncio.run_coroutine_threadsafe(_lacking(made, job, store, state), loop)

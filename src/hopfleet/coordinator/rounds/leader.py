@@ -31,7 +31,7 @@ from hopfleet.coordinator.state import (
 from hopfleet.coordinator.view import View
 from hopfleet.core.errors import HopfleetError, InputError, complaint
 from hopfleet.core.history import MAX_KEPT, Kept, last_editions, next_edition, number_by_clock
-from hopfleet.core.job import Schedule
+from hopfleet.core.job import Focus, Schedule
 from hopfleet.core.orders import Command, Obeyed, Order
 from hopfleet.net import Refused, Unavailable
 from hopfleet.relay.calls import BLOCKS, KEPT, MEMORIES, Enquiry
@@ -104,7 +104,9 @@ class Leader:
                 self._check_idle()
                 if reason := await self._lack_of_room():
                     raise Refused(reason)
-                await self._open_round(unless_paused=False)
+                if order.side and not self._state.manifest:
+                    raise Refused("there is no map yet for a side map to stand beside")
+                await self._open_round(order.side, unless_paused=False)
         elif command is Command.RELOAD:
             async with self._loading:
                 reload = partial(loading.revise, source=source)
@@ -334,7 +336,7 @@ class Leader:
     async def _open_due_round(self) -> None:
         number = self._state.next_round
         try:
-            await self._open_round(unless_paused=self._config.only_round is None)
+            await self._open_round(None, unless_paused=self._config.only_round is None)
         except InputError as error:
             log.warning("round %d cannot start: %s", number, problem := str(error))
             self._reread_at = time.monotonic() + REREAD_S
@@ -343,9 +345,10 @@ class Leader:
             await self._change(partial(replace, stuck=f"round {number} cannot start: {error}"))
             raise
 
-    async def _open_round(self, *, unless_paused: bool) -> None:
+    async def _open_round(self, side: Focus | None, *, unless_paused: bool) -> None:
         crew = await self._view.ask(self._config.replica(self._view.replica).address, CREW, None)
-        prepare = partial(loading.prepare, workers=[w.machine for w in crew or () if w.is_fit])
+        workers = [each.machine for each in crew or () if each.is_fit]
+        prepare = partial(loading.prepare, workers=workers, side=side)
         loaded = await self._chore("loader", prepare, before := self._state)
         round = loaded.round
         assert round
@@ -353,8 +356,8 @@ class Leader:
             if unless_paused and self._state.paused:
                 return
             change = await self._adopt(loaded, before)
-            begun = partial(replace, round=round, stuck=None, is_reloaded=False)
-            await self._change(lambda state: begun(change(state)))
+            begun = partial(replace, stuck=None, is_reloaded=False)
+            await self._change(lambda state: begun(change(state).begun(round)))
         log.info("round %d has started, with %d shards", round.number, round.shards)
 
     async def _adopt(self, loaded: loading.Loaded, before: State) -> Callable[[State], State]:

@@ -43,9 +43,9 @@ async def squared(state: State, store: Store, config: Config) -> State:
         await store.skip_to_epoch(highest.epoch + EPOCHS_LOST + secrets.randbelow(EPOCHS_LOST))
     if _is_ahead(state, highest):
         log.error("the replicas have lost round %d. The next one starts afresh.", used)
-        state = replace(state, round=None, manifest=None, empty=0)
+        state = replace(state, round=None, manifest=None, empty=0, side=0)
         state = replace(state, unchecked=config.source is not None)
-    if highest.version > (state.empty or state.version):
+    if highest.version > max(state.last_whole, state.side):
         state = await _with_maps(state, store, highest.version)
     if highest.round > max(state.latest_round, ended):
         state = await _with_round(state, store, highest)
@@ -118,7 +118,7 @@ async def _with_maps(state: State, store: Store, last: int) -> State:
         state = state.published(manifest)
     if not manifests or manifests[-1].version < last:
         state = state.without(last)
-    return replace(state, round=running) if running else state
+    return state.begun(running) if running else state
 
 
 async def _with_round(state: State, store: Store, highest: Highest) -> State:
@@ -132,5 +132,4 @@ async def _with_round(state: State, store: Store, highest: Highest) -> State:
         return state.without(number)
     if job is None:  # its loader died, so the one before it is over
         return state.without(number - 1) if number - 1 > state.last_published else state
-    round = Round(number, Phase.PROBING, job.settings.started, job.settings.shards)
-    return replace(state, round=round)
+    return state.begun(Round.of(number, job.settings))

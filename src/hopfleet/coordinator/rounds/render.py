@@ -29,6 +29,7 @@ def status(fleet: FleetStatus) -> Iterator[str]:
     upcoming = _moment(fleet.next_round) if fleet.next_round else "on request"
     rows = [
         ("latest map", fleet.version or "none"),
+        *([("last side map", fleet.side_version)] if fleet.side_version else []),
         *(_round(fleet.round) if fleet.round else [("round", "none running")]),
         ("next round", "not while paused" if fleet.paused else upcoming),
         *([("problem", fleet.problem)] if fleet.problem else []),
@@ -112,6 +113,8 @@ def preview(answer: Preview) -> Iterator[str]:
 
 def _round(round: RoundStatus) -> Iterator[tuple[str, str]]:
     yield "round", f"{round.number}, {round.phase}, since {_moment(round.started)}"
+    if round.side:
+        yield "", f"a side map of {round.side}"
     if round.remark:
         yield "", round.remark
     if round.targets:

@@ -128,6 +128,7 @@ async def gather_status(view: View) -> FleetStatus:
     return FleetStatus(
         time=now,
         version=state.version or None,
+        side_version=state.side or None,
         map_loads=state.manifest.loads if state.manifest else (),
         round=round_status(state, shards, view.tallies, now, schedule),
         next_round=state.next_start(schedule) or None,
@@ -301,10 +302,12 @@ def round_status(
     else:
         phase = "paused" if state.paused else "probing"
         progress = pace.progress(round, by_shard)
-    end = pace.expected_end(round, by_shard, state.manifest, now) if phase == "probing" else None
+    last = None if round.side else state.manifest
+    end = pace.expected_end(round, by_shard, last, now) if phase == "probing" else None
     due = state.next_start(schedule)
     return RoundStatus(
         number=round.number,
+        side=round.side or None,
         phase=phase,
         started=round.started,
         expected_end=end,

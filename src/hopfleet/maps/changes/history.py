@@ -25,7 +25,8 @@ def path_history(
     fleets are in order `by_time` only.
     """
     maps = sorted(maps, key=lambda map_: (by_time * map_.manifest.started, map_.manifest.version))
-    prefix = _prefix(maps, vantage, target)
+    prefix = _prefix(sorted(maps, key=lambda map_: not map_.manifest.side), vantage, target)
+    maps = [each for each in maps if not each.manifest.side or _has(each, vantage, prefix)]
     versions: list[PathVersion] = []
     last: tuple[Map, DetailedRoute] | None = None
     for map_ in maps:
@@ -46,6 +47,11 @@ def path_history(
         if is_whole:
             last = map_, route
     return PathHistory(vantage, prefix, versions[::-1])
+
+
+def _has(map_: Map, vantage: str, prefix: str) -> bool:
+    """A side map may have only a shorter prefix, which another origin announces."""
+    return vantage in map_.vantage_ids and map_.exact(keys_of([parse_prefix(prefix)]))[0] != NONE
 
 
 def _prefix(maps: Sequence[Map], vantage: str, target: str) -> str:

@@ -34,6 +34,7 @@ def diff(answer: answers.Diff) -> Iterator[str]:
         answer.pairs_compared + answer.pairs_unknown, "sampled path" if answer.sampled else "path"
     )
     yield f"map {answer.old} to map {answer.new}: {answer.changed.pairs:,} of {paths} changed"
+    yield from (f"map {version} is a side map of {of}" for version, of in answer.sides.items())
     yield from (source(version, True) for version in answer.partial)
     if answer.pairs_unknown:
         yield f"cannot tell all of {counted(answer.pairs_unknown, 'path')} with unknown hops"

@@ -32,6 +32,8 @@ class Only(msgspec.Struct, frozen=True):
 
 
 class Scope:
+    """What a side map was never asked for is outside it."""
+
     def __init__(self, both: Alignment, only: Only) -> None:
         self._both, self._only = both, only
         self.old_targets, self.new_targets = map(self._targets, (both.old, both.new))
@@ -67,20 +69,30 @@ class Scope:
         near, far = (side.router[e[rows]] for e in (side.index.links.near, side.index.links.far))
         kept = self._has_router(near, far)
         targets = self.old_targets if side is self._both.old else self.new_targets
-        if self._only.vantage or not targets.all():
-            kept[kept] = _on_paths(side, rows[kept], self._vantages(side), np.flatnonzero(targets))
+        if len(vantages := self._vantages(side)) < len(side.map.vantages) or not targets.all():
+            kept[kept] = _on_paths(side, rows[kept], vantages, np.flatnonzero(targets))
         chosen: Array = rows[kept]
         return chosen
+
+    def vantages_of_only(self, side: Side) -> list[str]:
+        ids = self._vantages(side)
+        return sorted(side.map.vantages[n].name for n in ids[side.other_vantages(ids) == NONE])
 
     def _vantages(self, side: Side) -> Array:
         if self._only.vantage:
             return np.array([side.map.vantage_id(self._only.vantage)])
-        return np.arange(len(side.map.vantages))
+        focus = side.other.map.manifest.side
+        names = {*focus.vantages} if focus and focus.vantages else side.map.vantage_ids
+        return np.flatnonzero([each.name in names for each in side.map.vantages])
 
     def _targets(self, side: Side) -> Array:
         chosen = np.full(len(side.index.prefixes.key), not self._only.target)
         if self._only.target:
             chosen[side.map.targets_in(self._only.target)] = True
+        if (focus := side.other.map.manifest.side) and focus.origins:
+            ids = np.arange(len(chosen))
+            is_theirs = np.isin(side.map.announcements.of_targets(ids), focus.origins)
+            chosen &= is_theirs | (side.other_prefixes(ids) != NONE)
         return chosen
 
     def _shared_routers(self, name: str) -> Array:
