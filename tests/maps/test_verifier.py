@@ -141,6 +141,16 @@ def test_a_loop_that_loss_has_silenced_is_no_dark_end(tmp_path, turns, reason):
     assert ends_of(tmp_path)[0][0] == reason
 
 
+@pytest.mark.parametrize(("for_s", "reason"), [(5, None), (50, "unstable")])
+def test_nor_is_one_that_another_vantage_has_gone_round(tmp_path, for_s, reason):
+    sketch = Sketch(1)
+    sketch.route(0, 0, [1, 2, 3], time=1.7e9 + 100)
+    for time in 1.7e9, 1.7e9 + for_s:
+        sketch.probe(1, 0, [7, 2, 3, 4, 3, None, 3], time=time)
+    sketch.build(tmp_path)
+    assert ends_of(tmp_path)[0][0] == reason
+
+
 @known_issue("A loop that comes and goes")
 def test_a_loop_that_comes_and_goes_before_a_lasting_one_is_no_end(tmp_path):
     sketch = Sketch(1)

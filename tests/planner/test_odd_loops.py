@@ -45,6 +45,16 @@ def test_nor_does_a_reply_that_is_lost_in_that_turn():
         assert traced(Count(network, seed=seed)) == {6}
 
 
+@pytest.mark.parametrize("seed", range(8))
+def test_a_loop_over_a_lossy_link_fades_and_is_still_a_loop(seed):
+    drawing = Drawing(4, seed=seed, lossy_links=0.2)
+    drawing.sites("core mid# agg# edge#", 6, 8, [Fate.DARK] * 6 + [Fate.ANSWERS, Fate.LOOP])
+    count = Count(drawing.set("mid# agg# edge#", echoes=True).network(), seed=seed)
+    assert not count.wrong() and not count.unfinished()
+    assert {p for p, end in count.ends.items() if end.ending is Ending.LOOP} == {*range(7, 48, 8)}
+    assert count.prober.now < 400
+
+
 def test_a_first_turn_through_another_router():
     drawing = lone_loops("core mid# agg# edge#").set("mid# agg#", echoes=True)
     for site in range(40):

@@ -84,10 +84,15 @@ class Contradictions:
 
         flows = _Flows(hops, flow, address, is_last, is_loop := ending == Ending.LOOP)
         wavers = flows.waver()
-        is_turn = is_own & is_last & flows.has_expired & (ending == Ending.DARK) & ~wavers
-        is_turn &= (hop := to_numpy(hops["hop_limit"])) <= self._hops[prefix]
-        turns = distinct((flow << 8 | hop)[is_turn & self._book.is_identity[address]])
-        self._misread.append(distinct(prefix[np.isin(flow, _go_round(turns))]))
+        hop = to_numpy(hops["hop_limit"])
+        is_turn = is_last & flows.has_expired & (ending == Ending.DARK) & ~wavers
+        is_turn &= self._book.is_identity[address]
+        is_looped = np.isin(flow, _go_round(distinct((flow << 8 | hop)[is_turn])))
+        is_back = is_looped & is_turn & flows.has_turned
+        lasting = np.setdiff1d(prefix[is_back], _brief(prefix[is_back], flows.time[is_back]))
+        is_made_up = is_turn & is_own & (hop <= self._hops[prefix])  # its end is a later turn
+        made_up = prefix[np.isin(flow, _go_round(distinct((flow << 8 | hop)[is_made_up])))]
+        self._misread += lasting, distinct(made_up)
 
         is_other = flows.has_expired & ~is_last & ~is_target & self._book.is_identity[address]
         comes_back = flows.come_back()
@@ -107,7 +112,8 @@ class Contradictions:
         is_beyond &= (ending != Ending.REACHED) | ~is_outdated
         is_beyond &= is_own | ~loops_there  # it loops for some others
         is_beyond &= ~wavers & (find(known, beside) == NONE)
-        is_beyond &= ~among(key, _brief(key[is_beyond], flows.time[is_beyond], key[goes_round]))
+        brief = _brief(key[is_beyond], flows.time[is_beyond])
+        is_beyond &= ~among(key, np.intersect1d(brief, key[goes_round]))
         is_silent = (outcome == Outcome.UNANSWERED) & np.isin(prefix, prefix[is_beyond])
         is_silent &= ~np.isin(flow, flow[is_beyond])
         others = np.flatnonzero(is_beyond & ~is_own)
@@ -168,6 +174,7 @@ class _Flows:
         self.has_expired = to_numpy(hops["outcome"]) == Outcome.TIME_EXCEEDED
         distance = np.where(self.has_expired | (quoted == 0), hop, hop - quoted + 1)
         nearest, furthest = _extremes(flow[is_last], distance[is_last])
+        self.has_turned = hop >= nearest[flow] + SHORTEST_TURN  # since it met the last hop
         self.past = hop - np.where(is_loop, nearest[flow], furthest[flow])  # the last hop
 
         self._probe, rows = flow << 8 | hop, np.flatnonzero(self.has_expired)
@@ -223,12 +230,12 @@ def _on_branches(place: Array, time: Array, rows: Array, is_silent: Array) -> Ar
     return np.concatenate(found)
 
 
-def _brief(keys: Array, time: Array, looping: Array) -> Array:
-    """The keys, of those that were `looping`, whose replies all came within one outage."""
+def _brief(keys: Array, time: Array) -> Array:
+    """The keys whose replies all came within one outage."""
     order = np.lexsort((time, keys))
     keys, time, starts = keys[order], time[order], run_starts(keys[order])
     has_lasted = outages.has_lasted(time[starts], np.maximum.reduceat(time, starts))
-    return np.intersect1d(keys[starts][~has_lasted], looping)
+    return np.compress(~has_lasted, keys[starts])
 
 
 def _extremes(owners: Array, hops: Array) -> tuple[Array, Array]:

@@ -33,6 +33,7 @@ WINDOW_GROWTH, WIDEST_WINDOW = 8, 4_000  # prefixes under way: more for each len
 SHORT_LOOK, LONG_LOOK = 2, probes.LONG_LOOK  # hops past a router: that are asked again, and at all
 RECHECK_GROWTH = 8  # a last hop's addresses are sought again at this many times its prefixes
 FALSE_END_RISK = 1e-4  # a tenth of the share of last hops that may be wrong
+GOING_ON = 0.03  # of a last hop's prefixes, that loop or lead on to a router of their own
 SLIGHT_LOSS = 0.003  # above it, every silent end is asked about once more when its block is quiet
 # Of routers, at most; and the risk that a lost reply hides one prefix's path behind such routers.
 SILENT_SHARE, HIDDEN_RISK = 0.1, 1e-6

@@ -19,7 +19,7 @@ from hopfleet.planner.last_hops.pool import Pool
 from hopfleet.planner.last_hops.trace import Trace
 from hopfleet.planner.last_hops.vantages import Vantages
 from hopfleet.planner.last_map import LastMap
-from hopfleet.planner.loss import Loss
+from hopfleet.planner.loss import Loss, copies
 from hopfleet.planner.probing import Flows, Footprint, Prober, Unsent
 
 NOBODY: Footprint = ((None, 0.9),)
@@ -59,6 +59,8 @@ class Context:
     hidden_hosts: dict[Address, dict[int, int]] = field(default_factory=dict)
     # By a last hop: the addresses in its prefixes' loops, for any vantage.
     looped: defaultdict[Address, set[Address]] = field(default_factory=lambda: defaultdict(set))
+    # By an address in a loop that loses replies: the share that came back from its second turn.
+    fading: dict[Address, float] = field(default_factory=dict)
     firewalls: set[Address] = field(default_factory=set)  # that refuse from another address
     passers: set[int] = field(default_factory=set)  # vantages that have got past others' stops
     reviewed: set[int] = field(default_factory=set)  # keys of blocks and of last hops that are done
@@ -216,6 +218,14 @@ class Asker:
         """Probe hops whose responders the caller knows better."""
         asks = [(hop, footprint, kind, None) for hop, footprint in footprints]
         return await self._send(trace, asks, wait_s, None)
+
+    async def ask_again(
+        self, trace: Trace, footprints: Sequence[tuple[int, Footprint]], kind: str, wait_s: float
+    ) -> list[Result]:
+        """Hops that have drawn nothing, after a pause."""
+        await self.pause()
+        waves = [ask for ask in footprints for _ in range(copies(trace.misses.get(ask[0], 0)))]
+        return await self.ask_of(trace, waves, kind, wait_s)
 
     async def pause(self) -> None:
         """Before a retry: long enough for a token, and not in step with others."""

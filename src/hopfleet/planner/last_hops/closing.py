@@ -21,6 +21,7 @@ from hopfleet.evidence.ends import End
 from hopfleet.planner import constants
 from hopfleet.planner.last_hops.asker import Context
 from hopfleet.planner.last_hops.view import REFUSAL_S
+from hopfleet.planner.loss import copies, silences_against
 from hopfleet.planner.probing import Flow
 from hopfleet.planner.repeats import WAVE, Sent, count_losses, repeat
 
@@ -184,9 +185,13 @@ class Closing:
         """Another answer than the loop's. A silence is one only if no limit explains it."""
         prober, router, result = self._prober, self._context.router, None
         assert sent.responder
-        for tries in range(outages.REFUTING):
+        chance, tries = self._context.fading.get(sent.responder, 1.0), 0
+        while tries < max(outages.REFUTING, silences_against(chance)):
             await prober.sleep(constants.REFILL_S * bool(tries))
-            result = await repeat(prober, sent, [(sent.responder, 1.0)], sent.responder)
+            count = copies(tries) if chance < 1 else 1
+            footprint, tries = [(sent.responder, 1.0)], tries + count
+            wave = (repeat(prober, sent, footprint, sent.responder) for _ in range(count))
+            result = max(await prober.tasks.gather(wave), key=lambda k: bool(k and k.responder))
             if not result or (not result.responder and prober.learned_rate(sent.responder)):
                 return None
             if result.responder:

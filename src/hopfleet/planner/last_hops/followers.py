@@ -204,6 +204,7 @@ class Followers:
             return self._release(descent, row, model)
         if model.repeat.is_silence:
             record.count_retry(now, recovered=False)
+            record.repeats += own.top in descent.first
             self._is_long[row] = descent.first.keys() >= set(model.further_hops or [NONE])
         self._state[row] = _LASTED
         self._note(row, None)

@@ -6,6 +6,7 @@ from typing import TypeAlias
 
 from hopfleet.core.addresses import Address, share_a_link
 from hopfleet.core.tasks import Future
+from hopfleet.evidence.loops import SHORTEST_TURN
 from hopfleet.evidence.trace import WayBack
 from hopfleet.planner import constants
 from hopfleet.planner.last_hops.asker import Asker
@@ -13,6 +14,7 @@ from hopfleet.planner.last_hops.fickle_loops import read_fickle, sample
 from hopfleet.planner.last_hops.first_turn import earlier_flow
 from hopfleet.planner.last_hops.trace import Trace
 from hopfleet.planner.last_hops.way_back import is_second_turn, way_back
+from hopfleet.planner.loss import silences_against
 
 _Members: TypeAlias = tuple[Address | None, ...]
 
@@ -24,9 +26,11 @@ class Loops:
         self._asker = asker
         self._walked: dict[_Members, list[tuple[range, Trace]]] = {}  # one for each way in
         self._walking: dict[_Members, Future[None]] = {}
+        self._wavering: set[Address] = set()  # met at two hops, by branches of two lengths
 
     def forget(self) -> None:
         self._walked.clear()
+        self._wavering.clear()
 
     async def follow(self, trace: Trace) -> None:
         """Set `trace.turn` if its top router has come round again, and goes on doing so."""
@@ -73,6 +77,9 @@ class Loops:
             if not trace.is_fickle:
                 trace.earlier_flow = await earlier_flow(self._asker, trace, turn)
             trace.turn = turn
+            second = min((hop for hop in trace.routers if hop >= turn.stop), default=turn[0])
+            if (chance := trace.returning(second)) < 1:
+                self._asker.context.fading |= dict.fromkeys(trace.looped, chance)
             # Where addresses take turns, another prefix may not have heard those of this turn.
             if not trace.is_fickle and trace.earlier_flow is None:
                 self._walked.setdefault(members, []).append((turn, trace))
@@ -128,7 +135,35 @@ class Loops:
             return False
         period = len(turn)
         far = top + period * max(-((top - turn[0] - constants.LONG_LOOK) // period), 0)
-        return far > constants.LONGEST_PATH or await self._router(trace, far, router) == router
+        if far > constants.LONGEST_PATH or await self._router(trace, far, router) == router:
+            return True
+        return far not in trace.routers and await self._fades(trace, top, period)
+
+    async def _fades(self, trace: Trace, top: int, period: int) -> bool:
+        """A loop over a lossy link loses more with each turn, so that silence far out says nothing.
+        It is one if a flow that takes a single way meets a router in three turns."""
+        routers, router = trace.routers, trace.routers[top]
+        if trace.arrival or trace.refusal or not trace.names_router(router):
+            return False
+        for hop in top - period, top:
+            if router in self._wavering or await self._varies(trace, hop, constants.HOST_TRIES):
+                self._wavering.add(router)
+                return False
+        if (chance := trace.returning(top)) == 1 or trace.arrival:
+            return False
+        # The top router's replies have gone round once, so a further turn loses no more than that.
+        tries = silences_against(chance**2)
+        hops = range(top - period + 1, top + period + 1)  # the period may be a multiple
+        while not (turns := _three_turns(trace)):
+            due = [h for h in hops if h not in routers and trace.misses.get(h, 0) < tries]
+            if not due or trace.arrival or trace.refusal:
+                return False
+            asks = [(hop, [(routers.get(hop - period, router), chance)]) for hop in due]
+            await self._asker.ask_again(trace, asks, "loop", 0.0)
+        for hop in turns[:2]:  # or branches of three lengths, or a route that has changed
+            if await self._varies(trace, hop, constants.MOST_TRIES):
+                return False
+        return True
 
     async def _first_turn(self, trace: Trace, start: int) -> tuple[range, set[Address]]:
         """With all the loop's addresses, if they take turns. `start` is a hop in the loop.
@@ -144,6 +179,8 @@ class Loops:
         stretch = range(start, min(start + constants.MOST_TRIES, constants.LONGEST_PATH))
         await self._ask_once(trace, stretch, start, period)
         for hop in stretch:  # what a router has dropped is asked at its own pace
+            if (turns := _three_turns(trace)) and turns[0] + 2 * SHORTEST_TURN == turns[-1] < hop:
+                break  # no period is shorter, and later turns may lose ever more
             await self._router(trace, hop, routers.get(hop - 2))
         seen = sorted((address, hop) for hop, address in routers.items() if hop >= start)
         gaps = [b[1] - a[1] for a, b in pairwise(seen) if a[0] == b[0]]
@@ -190,14 +227,18 @@ class Loops:
             await self._in_phase(trace, hop, period)
         members = fickle | {address for hop, address in routers.items() if hop >= entry}
         while entry > 1:
-            if entry - 1 not in routers:
-                wave = range(entry - 1, entry - 1 - constants.HOPS_AT_ONCE, -1)
-                await self._ask_once(trace, wave, entry, period)
-            earlier = routers.get(entry - 2)
+            for first in range(entry - 1, 0, -constants.HOPS_AT_ONCE):
+                if routers.keys().isdisjoint(range(first, entry)):
+                    wave = range(first, first - constants.HOPS_AT_ONCE, -1)
+                    await self._ask_once(trace, wave, entry, period)
+            earlier = routers.get(max((hop for hop in routers if hop < entry), default=0))
             if entry - 1 not in routers and earlier in members and trace.names_router(earlier):
                 entry -= 1  # a silence within the loop needs no retries
                 continue
             expected, found = await self._in_phase(trace, entry - 1, period)
+            if expected and not found and entry > 2:  # the hop before may have lost its one reply
+                _, earlier = await self._in_phase(trace, entry - 2, period)
+                found = earlier if earlier in members and trace.names_router(earlier) else None
             if found not in members and fickle:
                 found = min(
                     await sample(self._asker, trace, entry - 1, members) & members, default=found
@@ -214,8 +255,12 @@ class Loops:
         to rule out a router that has dropped replies."""
         later = range(hop + period, trace.top + 1, period)
         expected = next((trace.routers[each] for each in later if each in trace.routers), None)
-        is_lossy = expected and any(each in trace.misses for each in later)
-        tries = constants.MOST_TRIES if is_lossy else constants.PROBE_TRIES
+        tries = constants.PROBE_TRIES
+        # Replies from further on have crossed the same links, and more.
+        if expected and (chance := trace.returning(*later)) < 1:
+            tries = max(constants.MOST_TRIES, silences_against(chance))
+        elif not expected and (heard := [each for each in trace.routers if each > hop]):
+            tries = max(tries, silences_against(trace.returning(*heard)))
         return expected, await self._router(trace, hop, expected, tries)
 
     async def _router(
@@ -226,9 +271,20 @@ class Loops:
         while hop > 0 and hop not in trace.routers and not trace.refusal:
             if (misses := trace.misses.get(hop, 0)) >= tries or hop in trace.zeroes:
                 break
-            if misses:
-                await self._asker.pause()
+            ask = self._asker.ask_again if misses else self._asker.ask_of
             asks = [(hop, [(expected, 1.0)] if expected else [])]
-            await self._asker.ask_of(trace, asks, "loop", constants.LATE_REPLY_S * bool(misses))
+            await ask(trace, asks, "loop", constants.LATE_REPLY_S * bool(misses))
             trace.drop_early()
         return trace.routers.get(hop)
+
+
+def _three_turns(trace: Trace) -> list[int]:
+    """The first three hops of a router that has answered at so many, each a turn after the last."""
+    met: dict[Address, list[int]] = {}
+    for hop, router in sorted(trace.routers.items()):
+        hops = met.setdefault(router, [])
+        if trace.names_router(router) and not (hops and hop < hops[-1] + SHORTEST_TURN):
+            hops.append(hop)
+        if len(hops) == 3:
+            return hops
+    return []

@@ -2,11 +2,14 @@
 
 import math
 from collections import Counter
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from hopfleet.core.addresses import Address
+from hopfleet.core.probes import Result
 from hopfleet.core.tasks import Task, Turnstile
 from hopfleet.planner import constants
+from hopfleet.planner.loss import silences_against
 
 
 @dataclass(slots=True)
@@ -21,6 +24,8 @@ class RouterRecord:
     recovering: float = 0.0  # their share of the latest retries
     rested_at: float = -math.inf  # when the router that answered the last has a token again
     is_patchy: bool = False  # it answered a probe, and then not the same one
+    repeats: int = 0  # of probes that it had answered
+    lost_repeats: int = 0
     has_host: bool = False  # a destination's own quote has put it right behind
     is_next_to_hosts: bool = False  # and has stayed there when it was asked again
     seems_at_host: bool = False  # or a destination's answer, where something may hide routers
@@ -77,6 +82,19 @@ class RouterRecord:
         odds = self.passes / (self.ends + 0.5) or 1.0
         tries = math.log(constants.FALSE_END_RISK / odds) / math.log(max(missing, seen))
         return tries if self.passes else tries / (self.ends + 1)
+
+    def count_repeats(self, results: Sequence[Result]) -> None:
+        self.repeats += len(results)
+        self.lost_repeats += sum(not each.responder for each in results)
+
+    @property
+    def own_tries(self) -> int:
+        """The silences that each end needs for itself, since any one prefix may go on or loop.
+        Where this router's replies are lost, the next link may lose as much again."""
+        if not self.lost_repeats:
+            return 1
+        returning = (self.repeats - self.lost_repeats + 0.5) / (self.repeats + 0.5)
+        return silences_against(returning**2, constants.GOING_ON)
 
     def passing(self, *, is_retry: bool) -> float:
         """The chance to book for a router after it. For retries it is twice what the latest have

@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 from msgspec import structs
 
 from hopfleet.core.addresses import Address
-from hopfleet.core.probes import Result
+from hopfleet.core.probes import Outcome, Result
 from hopfleet.evidence import rules, trace
 from hopfleet.evidence.trace import distance
 from hopfleet.planner.constants import DISCOVERY_S, REFILL_S
@@ -22,6 +22,7 @@ class Trace(trace.Trace):
         "long_looks",
         "looked_past",
         "recovered",
+        "repeats",
         "silences",
         "since",
         "sweeps",
@@ -36,6 +37,7 @@ class Trace(trace.Trace):
         self.earlier_flow: int | None = None  # the number of one that is in its loop sooner
         self.awaited = 0  # the hop limit of a probe that drew nothing, not even a late error
         self.silences: dict[int, int] = {}  # of the misses, those that drew nothing at all
+        self.repeats: tuple[int, ...] = ()  # a hop for each router's reply after its first there
         self.recovered: tuple[int, ...] = ()  # the hops past which only a retry was answered
         self.long_looks = 1  # past the top, once it is finished
         self.looked_past = 0  # a hop, after which a predecessor has taken the long look
@@ -59,6 +61,8 @@ class Trace(trace.Trace):
     def take(self, result: Result) -> None:
         hop, known = result.hop_limit, (self.top, not self.refusal)
         is_new = hop > self.top and hop not in self.misses
+        if hop in self.routers and result.outcome is Outcome.TIME_EXCEEDED:
+            self.repeats += (hop,)
         super().take(result)
         if is_new or known != (self.top, not self.refusal):
             self.since = max(self.since, result.time)
@@ -91,6 +95,11 @@ class Trace(trace.Trace):
     def is_often_silent(self, hop: int) -> bool:
         """More often than lost replies explain."""
         return bool(rules.is_limited(self.silences.get(hop, 0), self.misses.get(hop, 0)))
+
+    def returning(self, *hops: int) -> float:
+        """The share of the probes at these hops that a router has answered. Some one has."""
+        heard = sum((hop in self.routers) + self.repeats.count(hop) for hop in hops)
+        return heard / (heard + sum(self.silences.get(hop, 0) for hop in hops))
 
     @property
     def gap(self) -> int:

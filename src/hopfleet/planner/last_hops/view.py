@@ -25,6 +25,7 @@ from hopfleet.planner.last_hops.loops import Loops
 from hopfleet.planner.last_hops.records import RouterRecord
 from hopfleet.planner.last_hops.repeat import Repeat
 from hopfleet.planner.last_hops.trace import Trace
+from hopfleet.planner.loss import copies, silences_against
 from hopfleet.planner.probing import Footprint, Unsent
 
 REFUSAL_S = constants.DISCOVERY_S + constants.LATE_REPLY_S  # for a late one, from a slow router
@@ -323,8 +324,8 @@ class View:
         """Check that the path still is what it was before the silences. Whether it took retries."""
         top, address = trace.top, trace.routers[trace.top]
         for tries in range(constants.MOST_TRIES):
-            await self.asker.ask_of(trace, [(top, [(address, 1.0)])], "repeat")
-            if responder := trace.flow.results[top].responder:
+            [result] = await self._ask_repeats(trace, top, address, 1)
+            if responder := result.responder:
                 self._record_at_top(trace).is_patchy |= tries > 0
                 self._is_patchy |= tries > 1
                 self._is_fickle |= responder != address
@@ -332,18 +333,25 @@ class View:
             await self.asker.pause()
         raise Unheard
 
+    async def _ask_repeats(
+        self, trace: Trace, hop: int, router: Address, count: int
+    ) -> list[Result]:
+        """Of a probe that the router has answered."""
+        results = await self.asker.ask_of(trace, [(hop, [(router, 1.0)])] * count, "repeat")
+        self.record(trace, router, hop).count_repeats(results)
+        return results
+
     async def _take_usual(self, trace: Trace) -> None:
         """The top router may have answered by a rare long branch, past which few probes would
         find the next. So the one that answers there most often takes its place."""
         top, address = trace.top, trace.routers[trace.top]
-        asks = [(top, [(address, 1.0)])] * constants.PROBE_TRIES
-        answers = await self.asker.ask_of(trace, asks, "repeat")
+        answers = await self._ask_repeats(trace, top, address, constants.PROBE_TRIES)
         heard = [each.responder for each in answers if each.outcome is Outcome.TIME_EXCEEDED]
         if sum(each.responder is not None for each in answers) > 2 * len(heard):
             self._record_at_top(trace).is_patchy = self._is_patchy = True  # most get past the end
         elif set(heard) - {address}:
             self._is_fickle = True
-            answers += await self.asker.ask_of(trace, asks * constants.PROBE_TRIES, "repeat")
+            answers += await self._ask_repeats(trace, top, address, constants.PROBE_TRIES**2)
             expired = [each for each in answers if each.outcome is Outcome.TIME_EXCEEDED]
             # One router's replies come back alike, from whichever address.
             backs = Counter(each.reply_hop_limit for each in expired)
@@ -375,8 +383,8 @@ class View:
                 await self.asker.pause()
             # Branches are drawn anew for each probe, while a drained bucket needs time.
             is_random = self._is_fickle or self._is_on_rare_branch(self._record_at_top(trace))
-            copies = min(max(tries, 1), constants.MOST_TRIES) if is_random else 1
-            await self._ask_past(trace, hops * copies)
+            count = min(max(tries, 1), constants.MOST_TRIES) if is_random else copies(tries)
+            await self._ask_past(trace, hops * count)
 
     async def _is_met_often(self, trace: Trace) -> bool:
         """Whether its top router lies on no rare branch, and the trace only had bad luck."""
@@ -430,6 +438,9 @@ class View:
         else:
             missing = constants.FICKLE_MISSES if self._is_fickle else min(self._context.loss, 0.5)
             tries = max(least, min(record.tries(missing), constants.MOST_TRIES))
+        # Silence at a router that is tight, or on one branch of several, says nothing of loss.
+        if not (self._is_fickle or self._prober.learned_rate(trace.routers[top])):
+            tries = max(tries, record.own_tries)
         most = self._horizon(trace) - top
         wanted = dict.fromkeys(range(1, look + 1), 1.0) | {1: tries}
         # The other branches may end before it, and so show no router.
@@ -580,13 +591,17 @@ class View:
         trace, results, router = self.asker.new_trace(prefix), list[Result](), self._context.router
         trace.flow.number, hop, responder = repeat.answer
         wait_s = REFUSAL_S if repeat.is_refusal else constants.LATE_REPLY_S
+        chance = self._context.fading.get(responder, 1.0) if repeat.ending is Ending.LOOP else 1.0
+        asks = [(hop, [(responder, 1.0)])]
         for tries in range(constants.MOST_TRIES):
             # Behind a per-packet balancer, a loop's routers take turns at each hop.
             goes_round = repeat.ending is Ending.LOOP and any(map(repeat.is_like, results))
-            if tries >= constants.PROBE_TRIES and not (self.is_random or goes_round):
+            is_lost = len(results) < silences_against(chance) and not trace.top
+            if tries >= constants.PROBE_TRIES and not (self.is_random or goes_round or is_lost):
                 break
-            [result] = await self.asker.ask_of(trace, [(hop, [(responder, 1.0)])], "repeat", wait_s)
-            results.append(result)
+            count = copies(len(results)) if is_lost else 1
+            results += (wave := await self.asker.ask_of(trace, asks * count, "repeat", wait_s))
+            result = max(wave, key=lambda each: each.responder is not None)
             if not (result.responder and repeat.is_like(result)):
                 continue
             if router(result.responder) == router(responder) or (
@@ -595,6 +610,8 @@ class View:
                 if repeat.is_refusal:
                     record = self.record(trace, repeat.last_hop, distance(result))
                     record.count_refusal(self._prober.now, was_lost=tries > 0)
+                elif repeat.is_silence:  # only now is it known that the route has held
+                    self.record(trace, responder, hop).count_repeats(results)
                 return None
         return max(reversed(results), key=lambda each: each.responder is not None)
 
