@@ -26,4 +26,7 @@ Loads then decided while the last hop has under 90 s of them, and counts after t
 `test_a_busy_last_hop_stops_one_vantage_on_its_way_to_another`. Its three cases of one dark prefix failed where both last hops follow one router. A review of the project's records had listed that case.
 
 ## Later
-Last hops of over 750 prefixes are [spared again](../last-hops/pooling-by-router.md), and the case of a few dark prefixes is a stated limit there.
+Last hops of over 750 prefixes are [spared again](../last-hops/pooling-by-router.md), which brought this bug back for a few dark prefixes. So dark ends are no longer spared, at any size. Refusals and targets that answer still are.
+A drawn last hop of 8,000 prefixes gives 2.07 replies a prefix, where it gave under 1.5, and its pin in `test_cohorts` went from 1.5 to 2.12.
+
+No cheaper test exists. If both last hops follow one router, every probe but one that expires at that very hop draws the same from both. Letting the second vantage take the one reply only moves the error to it.

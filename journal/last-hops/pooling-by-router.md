@@ -28,7 +28,9 @@ All figures are virtual time, one run each, with the census alone unless they sa
 Of the 1.43, 1.0 is the last hop itself, 0.13 refusals' second looks, 0.1 loops and 0.15 the sample. Only the sample shrinks with size, so 20,000 prefixes should take about 1.33.
 The router gave 36 to 40 replies a second of 50, after a minute's ramp. A first probe draws a refusal one time in seven, and such a chance costs nearly twice its share of a slot.
 
-## What it gives up
+## What it gave up
+
+**Dark ends are [no longer spared](../bugs/spared-prefix-ended-elsewhere.md#later),** so the figures above are of the time when they were.
 
 [Sparing was removed once](../bugs/spared-prefix-ended-elsewhere.md), for a router that drops one vantage's probes toward one dark prefix whose true last hop is just as far away.
 No probe but a second reply from that very hop shows it, so one reply a prefix cannot. Two things differ now:

@@ -23,10 +23,10 @@ def test_a_last_hop_that_each_vantage_enters_by_its_own_link_answers_about_twice
         assert requests_at(count_right(drawing, seed), *drawing.routers("edge")) < 2.4 * 4_000
 
 
-def test_one_that_would_hold_the_round_up_answers_a_second_vantage_for_a_sample():
+def test_one_that_would_hold_the_round_up_is_spared_the_second_opinions_on_its_refusals():
     drawing = Drawing(access="gw# up# in#").link("in0 a0 edge").link("in1 a1 b1 edge")
     drawing.sites("in2 a2 b2 c2 edge", 1, 8_000, USUAL)
-    assert requests_at(count_right(drawing), *drawing.routers("edge")) < 1.5 * 8_000
+    assert requests_at(count_right(drawing), *drawing.routers("edge")) < 2.12 * 8_000
 
 
 def test_nor_more_often_when_its_identity_changes():
@@ -107,11 +107,11 @@ def test_a_busy_last_hop_stops_one_vantage_on_its_way_to_another(
         ("hole", 1, [Fate.LOOP]),
         ("hole", 1, [Fate.LATE_UNREACHABLE]),
         ("no route", 1, [Fate.DARK]),
+        ("hole", 1, [Fate.DARK]),
         ("hole", 60, [Fate.DARK]),
     ],
 )
 def test_one_that_is_asked_for_a_sample_does_too(disturb, monkeypatch, kind, count, fates):
-    """Only a few dark prefixes on a way that is no longer can escape."""
     monkeypatch.setattr(second_opinions, "SAMPLE_S", 0.0)
     monkeypatch.setattr(Allowance, "take", lambda *_, **__: False)
     check(stopped_at_a_busy_router(disturb, 0, kind, count, fates, "core agg edge#"))

@@ -230,7 +230,7 @@ class Cohorts:
         if winner:
             return self._end(row, winner, models.index(winner))
         self._first[row] = cohort.number
-        self._ask_second(row, cohort, self._block.second_opinions.spares(model.opinion.address))
+        self._ask_second(row, cohort, self._block.second_opinions.spares(model.opinion))
 
     def _ask_second(self, row: int, cohort: _Cohort, is_spared: bool = False) -> None:
         [model], precedents = cohort.models, self._block.precedents

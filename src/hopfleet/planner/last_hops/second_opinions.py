@@ -1,15 +1,16 @@
-"""Whether a router stops some vantage is a question about the router, so one that would hold the
-round up answers a second vantage only for a sample of its prefixes.
+"""A last hop that would hold the round up is spared a second vantage's probe, where another tells
+as much.
 
-For its other silent ends that vantage looks just past it, which shows any longer path and any
-answer. At its other refusals that vantage takes the second look. If the sample finds an end that is
-not level with the router's, all are asked after all.
+Toward a target that answers, that vantage looks just past it. At a refusal it takes the second
+look. If a sample finds an end that is not level with the router's, all are asked after all. A dark
+end is never spared: only a reply at that very hop shows that no other router has the prefix.
 """
 
 from collections import defaultdict
 from collections.abc import Sequence
 
 from hopfleet.core.addresses import Address, is_identity
+from hopfleet.core.findings import Ending
 from hopfleet.core.tasks import Task
 from hopfleet.evidence.ends import End
 from hopfleet.planner.last_hops.asker import Context
@@ -46,10 +47,15 @@ class SecondOpinions:
                 if is_open and not first.trace.turn:
                     self._rivals[first.address][verdict.address] = verdict.end
 
-    def spares(self, last_hop: Address) -> bool:
-        """Its next prefix. Not while a rival is open, since a successor would not know of it."""
-        context = self._context
-        if last_hop in self._refuted or not is_identity(last_hop):
+    def spares(self, first: Opinion) -> bool:
+        """The next prefix that ends so. Not while a rival is open, since a successor would not
+        know of it."""
+        context, last_hop = self._context, first.address
+        if (
+            first.end.ending is Ending.DARK
+            or last_hop in self._refuted
+            or not is_identity(last_hop)
+        ):
             return False
         sample = SAMPLE_S * context.rate(last_hop)
         if not context.second_opinions.spares(last_hop, sample, self._views.coming(last_hop)):
