@@ -35,6 +35,7 @@ class Case(NamedTuple):
     shards: int = 1
     largest: float = 0.0  # trace only this part of the largest origin; there is then no audit
     vantages: int | None = None
+    origins: float = 0.0  # or only this share of the origins, without the few largest
 
 
 CASES = {
@@ -49,10 +50,12 @@ CASES = {
     "30k": Case("medium", "prefixes=30000 routers=2400 origins=330 transits=35 core_routers=30", 2),
     "medium": Case("medium", shards=4),
     "origin": Case("medium", "prefixes=24000 routers=2500 agents=40 origins=4 transits=20", 1, 1.0),
+    "usual": Case("meridian", "refusing_unused=0.5", origins=0.005),
     "giant/7": Case("meridian", largest=0.15, vantages=60),
     "giant": Case("meridian", largest=1.0, vantages=100),
 }
 SAVED_EVERY_S = 60
+LARGEST_USUAL = 3_000  # prefixes; two thirds of `meridian` lie in origins of no more
 
 
 def arguments():
@@ -86,8 +89,12 @@ def prepare(options):
     job = network.job(asn=options.asn, settings=settings)
     asns, sizes = np.unique(job.targets.asn, return_counts=True)
     own = job.targets.asn == asns[sizes.argmax()]
+    if case.origins:
+        is_drawn = np.random.default_rng(0).random(len(asns)) < case.origins
+        own = np.isin(job.targets.asn, asns[is_drawn & (sizes <= LARGEST_USUAL)])
     if case.largest:
         own &= np.random.default_rng(0).random(len(own)) < case.largest
+    if case.largest or case.origins:
         columns = (getattr(job.targets, field.name)[own] for field in dataclasses.fields(Targets))
         vantages = job.vantages[: case.vantages]
         job = dataclasses.replace(job, targets=Targets(*columns), vantages=vantages)
