@@ -5,6 +5,7 @@ import pytest
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Filter, Source
 from hopfleet.planner.last_hops.waves import doubling
+from hopfleet.planner.last_hops.ways_in import WaysIn
 from tests.support.census import Count
 
 
@@ -43,3 +44,28 @@ def test_further_prefixes_share_a_loops_reading(draw):
         assert not many.wrong() and not many.misplaced()
         further.append((many.probes - few.probes) / 40)
     assert sum(further) / len(further) < 50
+
+
+def test_a_router_that_answers_from_its_egress_starts_few_searches_for_an_earlier_turn():
+    """It shows both ends of a link, as a turn does."""
+    drawing = Drawing().sites("core far# near# mid# agg# edge#", 40, 1, [Fate.LOOP])
+    count = Count(
+        drawing.set("agg#", echoes=True).set("far#", source=Source.TO_DESTINATION).network()
+    )
+    assert not count.wrong() and not count.misplaced()
+    assert count.prober.kinds["turn"] < 5 * 40
+
+
+def test_other_ways_into_a_loop_are_not_all_read_if_the_first_ones_tell(monkeypatch):
+    enter, tries = WaysIn._enter, []
+    monkeypatch.setattr(WaysIn, "_enter", lambda *args: tries.append(args) or enter(*args))
+    drawing = loop(1).set("edge", source=Source.LOOPBACK).set("agg edge", echoes=True)
+
+    def guarded_goes_first(count):
+        pick = count.census.vantages.pick
+        count.census.vantages.pick = lambda others: pick(others) if 0 in others else 0
+
+    network = drawing.set("up0", filters=Filter.GUARDS).network()
+    count = Count(network, prepare=guarded_goes_first)
+    assert not count.wrong() and not count.unfinished()
+    assert 0 < len(tries) <= 3

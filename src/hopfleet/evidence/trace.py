@@ -219,12 +219,13 @@ class Trace:
         again = [top - hop for hop in routers if hop < top - 1 and routers[hop] == routers[top]]
         return min(again, default=0)
 
-    def come_back_alike(self, first: int, second: int) -> bool | None:
+    def come_back_alike(self, first: int, second: int, entry: int = 0) -> bool | None:
         """Whether two replies a turn apart can be of one router, by the hop limits that they arrive
-        with. Later turns show how much these change from turn to turn for one router."""
+        with. Later turns show how much these change from turn to turn for one router. Hops before
+        the loop's `entry` do not."""
         results, period = self.flow.results, second - first
         left = {hop: result.reply_hop_limit for hop, result in results.items() if result.responder}
-        later = (hop for hop in left if hop > first and hop + period in left)
+        later = (hop for hop in left if hop >= max(first + 1, entry) and hop + period in left)
         steps = {left[hop + period] - left[hop] for hop in later}
         if len(steps) != 1 or not {first, second} <= left.keys():
             return None

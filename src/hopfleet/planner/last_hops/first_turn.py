@@ -32,7 +32,7 @@ async def earlier_flow(asker: Asker, loop: Trace, turn: range) -> int | None:
     for tries in range(constants.PROBE_TRIES):  # one lost reply could hide the only sign
         due = [hop for hop in back if hop not in loop.routers and loop.misses.get(hop, 0) <= tries]
         await asker.ask_of(loop, [(hop, []) for hop in due], "back")
-    if not _may_have_turned(loop, back, turn):
+    if not await _may_have_turned(asker, loop, back, turn):
         return None
 
     async def ask(trace: Trace, hops: range) -> list[Address | None]:
@@ -66,16 +66,25 @@ def _members(loop: Trace, places: set[tuple[int, Address | None]]) -> list[Addre
     return [each for hops, each in places if hops >= 0 and each and loop.names_router(each)]
 
 
-def _may_have_turned(loop: Trace, back: range, turn: range) -> bool:
-    """A turn shows one address or silence twice, or both ends of one link."""
+async def _may_have_turned(asker: Asker, loop: Trace, back: range, turn: range) -> bool:
+    """A turn shows one address or silence twice, or both ends of one link. A router that answers
+    from its egress shows the latter too, but does not come again."""
     routers = loop.routers
     met = [routers[hop] for hop in (*back, *turn) if hop in routers]
     is_silent_twice = any(routers.keys().isdisjoint((hop, hop - len(turn))) for hop in turn)
     if is_silent_twice or len(set(met)) < len(met):
         return True
+
+    def may_be_one(first: int, second: int) -> bool:
+        return first == second or loop.come_back_alike(first, second, turn[0]) is not False
+
     for hop, after in pairwise(back):
         if hop in routers and after in routers and share_a_link(routers[hop], routers[after]):
-            pairs = (hop - 1, after), (hop, after + 1)
-            if any(loop.come_back_alike(*pair) is not False for pair in pairs):
-                return True
+            for first, again in (hop, after + 1), (hop - 1, after):
+                # From its second visit on the label stays, so it comes round in every turn.
+                if first > 0 and may_be_one(again, turn[(again - turn[0]) % len(turn)]):
+                    if first not in loop.flow.results:
+                        await asker.ask_of(loop, [(first, [])], "back")
+                    if may_be_one(first, again):
+                        return True
     return False

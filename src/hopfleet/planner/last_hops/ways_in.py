@@ -14,6 +14,8 @@ from hopfleet.planner.last_hops.view import View
 from hopfleet.planner.last_hops.views import Views
 from hopfleet.planner.probing import Unsent
 
+FIRST_WAYS = 2  # two in three tell, and each takes about 100 probes
+
 
 class WaysIn:
     """`trace` follows one prefix in a view, by the flow of a number, which may be a random one."""
@@ -70,15 +72,17 @@ class WaysIn:
         # A fickle loop takes hundreds of probes, and its balancer may lie on every way.
         left = constants.FLOW_TRIES if loop.trace.is_fickle else constants.WAYS_INTO_LOOP
         wave: Sequence[Opinion | View] = others
+        most = FIRST_WAYS
         while not any(found := await gather(self._enter(loop, each) for each in wave)):
             if (left := left - len(wave)) <= 0:
                 return loop
             wave = []
-            for _ in range(left):  # all at once, since each reading may take half a minute
+            for _ in range(min(most, left)):
                 if not (view := views.best(tried, None) or views.best(tried := [], None)):
                     return loop
                 tried.append(view.vantage)
                 wave.append(view)
+            most = left  # the rest at once, since each reading may take half a minute
         return next(filter(None, found))
 
     async def _enter(self, loop: Opinion, way: Opinion | View) -> Opinion | None:
