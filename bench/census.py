@@ -21,7 +21,6 @@ from hopfleet.planner.last_hops.descents import Descents
 from hopfleet.planner.probing import Flows, Progress
 from hopfleet.shard.shard import Shard
 
-
 # A probe that is no descent's belongs to the outermost of these classes in its task.
 PURPOSES = {
     "Stops": "witness",
