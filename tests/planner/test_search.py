@@ -103,6 +103,14 @@ def test_a_searched_stretch_gets_further_flows_only_at_a_fork(sides, most):
     assert bool(most) <= len(prober.sent) - sent <= most
 
 
+def test_a_new_link_is_left_only_once_a_second_side_is_very_unlikely():
+    prober, tracer, [tree] = classes(lambda _: "a b c z", ["a b c z"])
+    prober.run(Search(tracer, tree).run())
+    for name in "bc":
+        flows = {flow.number for flow, result in prober.sent if result.responder == address(name)}
+        assert miss_chance(2, len(flows) + 1) < 0.003  # with the flow that found the link
+
+
 def test_a_class_looks_for_the_side_that_another_of_its_block_has():
     prober, tracer, trees = classes(lambda flow: f"a {'bx'[draw(flow, 2)]} c z", ["a b c z"] * 2)
     trees[1].destination = trees[0].destination

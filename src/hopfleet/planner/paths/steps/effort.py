@@ -18,6 +18,7 @@ ARC_THRIFT, LEAST_EFFORT = 0.25, 0.55
 # What looking for a branch is worth, in replies of an idle router. Most diamonds are short, so it
 # falls with each router that a stretch shares with one that has been searched.
 LINK_WORTH = 32, 8, 4, 0, 0
+FIRST_WORTH = 512  # beside an arc that is new to the fleet; see `first_worth`
 PATH_WORTH = 1 / 8  # for each prefix whose paths would all list it; halved by each such router
 LIKELIER = 4  # times that, where other trees have had a branch
 SHORTCUTS = 16  # stretches that are searched in full, where a router has shown only one next hop
@@ -62,6 +63,13 @@ def worth(tree: Tree, arc: Arc, shared: int, prefixes: float) -> float:
     if not shared and ways == 1:  # any way round its one next hop is a link that nothing else shows
         return links * min(_price([arc]), CARE) * min(SHORTCUTS / (node.searches + 0.5), 1)
     return (links + paths) * min(ways / (node.searches + 0.5), 1) * (LIKELIER if arc.twins else 1)
+
+
+def first_worth(arc: Arc) -> float:
+    """Of an arc's first search, which near the last hops is also its only one. `MISS` allows for
+    one link of a bundle, but beside a lone link a whole branch would be lost. Other flows keep
+    crossing a busy router."""
+    return FIRST_WORTH / _price([arc])
 
 
 def doubted_sides(tree: Tree, arc: Arc) -> dict[Arc, bool]:

@@ -245,7 +245,7 @@ class Search:
             return []
         tally = self._tallies[node] = self._tallies.get(node) or self._tally(arc.links[0].near)
         tally.has_new_arc |= is_new
-        tally.worth = max(tally.worth, worth)
+        tally.worth = max(tally.worth, worth, effort.first_worth(arc) * is_new)
         tally.claimed += keys
         searched.update(keys)
         return keys
