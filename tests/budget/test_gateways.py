@@ -69,6 +69,16 @@ def check(tmp_path, monkeypatch, fate, origins, free_bits, ways, **budget):
     assert not overrun(drawing, played)
 
 
+def test_only_what_all_samples_bear_out_is_evidence_of_a_limit():
+    job = Drawing().sites("core edge", 1, 1).network().job()
+    flow = Flow(0, Method.UDP, target := bytes(job.targets.address[0]), 0, 0)
+    answer = Result(0, Method.UDP, target, 0, 9, Outcome.UNREACHABLE, target)
+    gateways = Gateways(Mock(), ResponderEstimate(job, Gauges(3)), job.targets)
+    for found, is_certain in (b"a", False), (b"a", True), (b"b", False):
+        gateways._found[gateways._kind(flow, answer)].append(found)
+        assert gateways.is_certain(flow, answer) == is_certain
+
+
 def test_the_only_answer_from_an_origin_is_charged_too():
     job = Drawing().sites("core edge", 1, 1).network().job()
     target = bytes(job.targets.address[0])

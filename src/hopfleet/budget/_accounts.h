@@ -25,7 +25,7 @@ enum {
 };
 enum { MOST_SENT = 1 << 18, MOST_SILENT = 1 << 15, MOST_LOGGED = 1 << 22 };
 enum { LIVE = 1, ALIAS = 2, ECHO = 8, SEEKING = 16, DIVERTED = 64, WARY = 128 };
-enum { COPY = -2, ECHOED = -3 };
+enum { COPY = -2, ECHOED = -3, PRESUMED = 2 };
 
 typedef struct {
     double start, end;

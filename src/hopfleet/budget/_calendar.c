@@ -256,7 +256,8 @@ static int hear(Scheduler *sched, Interface *responder, const Claim *claim, cons
     router->copies *= 1 - weight_of_reply(router);
     if (claim && !answer->is_refused && (!router->nearest || claim->hop_limit < router->nearest))
         router->nearest = claim->hop_limit;
-    if (claim) log_reply(sched, responder, claim, answer);
+    /* Limits are learned from the log, and no bucket explains another router's replies. */
+    if (claim && answer->is_refused != PRESUMED) log_reply(sched, responder, claim, answer);
     if (claim && !answer->is_refused) { /* a late refusal spends its token at another time */
         double second = floor(claim->arrival);
         if (second > router->second) router->second = second, router->in_second = 0;

@@ -25,7 +25,7 @@ typedef struct {
     Key responder;
     float delay_s;
     short vantage;
-    char is_answered, is_refused;
+    char is_answered, is_refused; /* the second may be PRESUMED */
     unsigned char reply_hop_limit;
     unsigned flow_hop;
 } Answer; /* as `core.bookings.ANSWER` */

@@ -37,13 +37,15 @@ Chances: TypeAlias = tuple[tuple[Address | None, float], ...]
 # id, vantage, hop limit, flags, rank,
 # the time that it takes to tell its agent, and its delay to the router
 Claim: TypeAlias = tuple[int, int, int, int, float, float, float, Streams, Chances]
+PRESUMED = 2  # an Unreachable that is charged to a router which may not have sent it
 # a claim's id, who spent an error on its probe, its vantage, whether that was an Unreachable,
 # half its round trip, and of a Time Exceeded its own hop limit and a hash of its flow plus its hop
-Answer: TypeAlias = tuple[int, Address | None, int, bool, float, int, int]
+Answer: TypeAlias = tuple[int, Address | None, int, int, float, int, int]
 ANSWER = np.dtype(  # the same, packed
     [
         *[("id", "i8"), ("responder", "V16"), ("delay_s", "f4"), ("vantage", "i2")],
-        *[("is_answered", "?"), ("is_refused", "?"), ("reply_hop_limit", "u1"), ("flow_hop", "u4")],
+        *[("is_answered", "?"), ("is_refused", "u1"), ("reply_hop_limit", "u1")],
+        ("flow_hop", "u4"),
     ],
     align=True,
 )

@@ -46,7 +46,7 @@ class Gateways:
         if self._responder_estimate.is_listed(sender):
             return None
         is_host = sender == flow.target
-        self._errors[kind := self._responder_estimate.origin(flow) + bytes([is_host])] += 1
+        self._errors[kind := self._kind(flow, error)] += 1
         count = self._errors[kind]
         is_due = not count % (FIRST_STEP if count <= FIRST_STEP * KEPT_SAMPLES else LATER_STEP)
         is_due |= count == 1
@@ -61,6 +61,14 @@ class Gateways:
         if router and router.startswith(_BEHIND):  # joined first, since shadows collide
             return shadow(self._joined(router), 0)
         return router
+
+    def is_certain(self, flow: Flow, error: Result) -> bool:
+        """Whether several samples of such errors have all found one router."""
+        found = self._found.get(self._kind(flow, error), ())
+        return len(found) > 1 and len(set(found)) == 1
+
+    def _kind(self, flow: Flow, error: Result) -> bytes:
+        return self._responder_estimate.origin(flow) + bytes([error.responder == flow.target])
 
     async def _sample(self, kind: bytes, flow: Flow, error: Result) -> None:
         own = replace(flow, results={}, purpose=Purpose.LINK, rank=SAMPLE_RANK)

@@ -14,7 +14,7 @@ from hopfleet.budget.pricing.requests import Request, is_late_refusal, spender
 from hopfleet.budget.pricing.responder_estimate import SURE, ResponderEstimate
 from hopfleet.budget.pricing.shadows import Shadows
 from hopfleet.core.addresses import BLOCK_BYTES, Address
-from hopfleet.core.bookings import ALIAS, COPY, LATE_S, NO_CLAIM, shadow
+from hopfleet.core.bookings import ALIAS, COPY, LATE_S, NO_CLAIM, PRESUMED, shadow
 from hopfleet.core.probes import ADDRESS_UNREACHABLE, Method, Outcome, Result
 from hopfleet.planner.probing import Flow
 
@@ -87,7 +87,8 @@ class Witness:
             return
         is_hop, is_refused = result.outcome is _EXPIRY, result.outcome is _REFUSAL
         payer = self._payer(flow, result, router) if is_refused else router
-        self._tell(request, payer, is_refused, result.rtt_ms, result.reply_hop_limit * is_hop)
+        refusal = self._refusal(flow, result, payer) if is_refused else False
+        self._tell(request, payer, refusal, result.rtt_ms, result.reply_hop_limit * is_hop)
         if is_refused:
             self._responder_estimate.take_refusal(flow, result)
             if result.code == ADDRESS_UNREACHABLE:
@@ -129,7 +130,8 @@ class Witness:
                 request.flow, structs.replace(result, outcome=Outcome.UNREACHABLE)
             )
         if request and router:
-            self._tell(request, router, refused, result.rtt_ms)
+            refusal = refused and self._refusal(request.flow, result, router)
+            self._tell(request, router, refusal, result.rtt_ms)
         elif router:
             self._booker.answers.append((NO_CLAIM, router, vantage, refused, 0.0, 0, 0))
         return request.flow if request else None
@@ -157,6 +159,11 @@ class Witness:
 
     def _payer(self, flow: Flow, error: Result, sender: Address | None) -> Address | None:
         return (self._gateways.behind(flow, error) if self._gateways else None) or sender
+
+    def _refusal(self, flow: Flow, error: Result, payer: Address | None) -> int:
+        if payer == error.responder or not self._gateways:
+            return True
+        return self._gateways.is_certain(flow, error) or PRESUMED
 
     def _take_failure(self, flow: Flow, result: Result, router: Address | None) -> None:
         slots = self._discovery.take_failure(flow, result, self._gauges.wait_s)
@@ -193,11 +200,11 @@ class Witness:
         self,
         request: Request,
         router: Address | None,
-        refused: bool,
+        refused: int,
         rtt_ms: float = 0.0,
         reply_hop_limit: int = 0,
     ) -> None:
-        self._responder_estimate.count(request, router, refused)
+        self._responder_estimate.count(request, router, bool(refused))
         flow = request.flow
         flow_hop = hash((flow.vantage, flow.prefix, flow.key)) + request.hop_limit
         self._booker.answers.append(
