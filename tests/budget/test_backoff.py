@@ -6,7 +6,7 @@ from random import Random
 import numpy as np
 import pytest
 
-from hopfleet.budget.drops import PROBE
+from hopfleet.budget.drops import PROBE, explain
 from hopfleet.budget.misses import Misses
 from hopfleet.budget.policers import Policers
 from hopfleet.core.findings import LimitKind as Kind
@@ -60,6 +60,16 @@ def test_any_limit_ends_its_drops(make, rate):
     later = [is_answered for at, is_answered in asked if at > 40]
     assert limits and later.count(False) <= 0.05 * len(later)  # others' requests come at random
     assert len(later) > 0.25 * rate * 80
+
+
+@pytest.mark.parametrize(("asked", "count", "found"), [(18, 100, True), (30, 250, False)])
+def test_where_its_rate_is_common_two_windows_teach_it(asked, count, found):
+    window, times = Fixed(count, 10), np.arange(4.5, 30, 1 / asked).tolist()
+    is_answered = {at: window.take(at) for at in times}
+    replies = np.array([(at, 0, 0, False) for at in times if is_answered[at]], PROBE)
+    misses = [(at, 0, False, True) for at in times if not is_answered[at]]
+    limits = explain(replies, misses, 0, {(Kind.TOTAL, 10): 7}, 100)
+    assert limits == ({Kind.TOTAL: 10} if found else {})
 
 
 def test_a_window_for_unreachables_slows_nothing_else():

@@ -45,3 +45,16 @@ def test_a_limit_behind_which_many_probes_wait_is_soon_tried():
     counter = among_tight_routers(Kind.TOTAL, 10)
     counter.calendar.learner.restore([(ROUTER, Kind.TOTAL, 10.0, 6_000)])
     assert not ask(75, lambda *_: True, counter, at_once=2_000)
+
+
+def stalls_at(*starts):
+    """Of the one router that is asked, so nothing shows that the vantages were deaf."""
+    return lambda at, *_: not any(0 < at - start < 1 for start in starts)
+
+
+def test_a_calm_under_a_test_is_no_cure_if_a_longer_one_came_before():
+    assert not ask(45, stalls_at(20, 21.5, 23, 24.5))
+
+
+def test_nor_is_one_with_a_stall_in_it():
+    assert not ask(45, stalls_at(2, 3.5, 5, 6.5, 20))

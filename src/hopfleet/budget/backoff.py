@@ -19,7 +19,7 @@ EXCESS, USUAL_PART = 16, 0.2
 USUAL_RATE = 0.4  # misses a second besides, which are too few to pay for a test
 APART, BETWEEN = 5, 8  # misses on both sides of so many replies, which one outage does not bring
 IDLE_S, DRY_S = 1.0, 10.0  # the most that a gap counts for, after a reply and after a miss
-LEAST_RATE = 1.0
+LEAST_RATE, HELD_PART = 1.0, 0.5
 LARGEST_BURST, LATELY_S, MEAN_S = 100, 120.0, 30.0
 LONGEST_PERIOD_S = 60.0
 LEASED_S = 0.5  # for which earlier slots still run
@@ -27,6 +27,7 @@ TOLD_S = 2.0  # until a miss is told
 DOUBT = 0.7  # of the part that was missed, since the worst stretch was picked
 CURE, BETTER = 6, 3  # times fewer misses, which end the test, or halve the rate
 LONG_RUN, GAP_SLOTS, GAP_S = 6, 8, 2.0
+SPELL = 4  # misses, with at most one reply among them
 CURED_NATS, FUTILE_NATS = 7.0, 3.0
 CURED_S = 10.0  # at least, or the calm between two stalls would do
 FEWEST_PROBES, MOST_HALVINGS = 16, 2
@@ -70,6 +71,14 @@ class Sample(NamedTuple):
         before = np.cumsum(~stretch.missed)[stretch.missed]
         return stretch if before[-APART] - before[APART - 1] >= BETWEEN else None
 
+    def odds_at_rest(self, rate: float) -> float:
+        """Misses for each reply, whenever it was asked as slowly as a test of `rate` would ask."""
+        at, replies_at = self.probes["at"], self.probes["at"][~self.missed]
+        spans_s = np.array([[1 / rate], [IDLE_S], [DRY_S], [LONGEST_PERIOD_S]])
+        given = replies_at.searchsorted(at) - replies_at.searchsorted(at - spans_s)
+        missed = self.missed[(given <= HELD_PART * rate * spans_s).all(axis=0)]
+        return float(missed.sum() / (np.count_nonzero(~missed) + APART))
+
     def _excesses(self, usual: float) -> Reals:
         end = np.flatnonzero(self.missed).max(initial=-1) + 1
         at = self.probes["at"][:end][::-1]
@@ -89,6 +98,8 @@ class Backoff:
         # A window may stay shut for so long, and a flapping route may work for so long.
         self._shut_s, open_s = _shut_s(at, missed), np.diff(at[missed]).max()
         self.period_s = min(self._shut_s + open_s, LONGEST_PERIOD_S)
+        # After so long without a probe like those that missed, a test only holds up others.
+        self._silence_s = TOLD_S + CURED_S + self._shut_s
         self._grace_s = self.period_s if self._shut_s else 0.0
         replies_at = sample.probes["at"][~sample.missed]
         sustained = _sustained_rate(replies_at, at[-1], 2 * self._grace_s or MEAN_S)
@@ -96,15 +107,15 @@ class Backoff:
         self._halvings, self._ends_at = 0, now + 2 * self.period_s + PATIENCE_S
         self.restart(now, rate)
         # Stalls leave long calms too, so a cure must outlast any that came without it.
-        self._calm = _longest_calm(sample, self.rate)
+        self._calm = _longest_calm(sample, self._is_alike(sample), self.rate)
 
     def restart(self, now: float, rate: float) -> None:
         self._began, self.rate = now, max(float(f"{rate:.2g}"), LEAST_RATE)
 
     def verdict(self, sample: Sample, now: float) -> Verdict:
         at, first = sample.probes["at"], self._began + LEASED_S
-        is_alike = np.isin(sample.probes["vantage"], self.vantages)
-        counted = is_alike & (at > first) & (at < now - TOLD_S)
+        counted = self._is_alike(sample) & (at > first) & (at < now - TOLD_S)
+        is_over = now > min(self._ends_at, at[counted].max(initial=first) + self._silence_s)
         counted &= np.cumsum(counted & ~sample.missed) > 0
         # What was shut when the test began may open only a period later.
         if (sample.missed & counted & (at < first + self._grace_s)).any():
@@ -115,6 +126,8 @@ class Backoff:
             DOUBT * min(self.odds / (1 + self.odds), 0.5),
         )
         nats = answered * math.log((1 - part / CURE) / (1 - part)) - missed * math.log(CURE)
+        if nats >= CURED_NATS and _has_spell(sample.missed[counted]):
+            return Verdict.FUTILE  # its worst stretch was picked, so the odds flatter any calm
         if nats >= CURED_NATS and answered > self._calm and self._spans_a_period(at[counted]):
             return Verdict.CURED
         if nats <= -FUTILE_NATS and missed + answered >= FEWEST_PROBES:
@@ -123,7 +136,10 @@ class Backoff:
                 return Verdict.FUTILE
             self.restart(now, self.rate / 2)
             self._halvings += 1
-        return Verdict.UNTRIED if now > self._ends_at else Verdict.OPEN
+        return Verdict.UNTRIED if is_over else Verdict.OPEN
+
+    def _is_alike(self, sample: Sample) -> Mask:
+        return np.isin(sample.probes["vantage"], self.vantages)
 
     def _spans_a_period(self, at: Reals) -> bool:
         """Without a gap in which another outage could have passed unnoticed."""
@@ -139,11 +155,17 @@ def _shut_s(at: Reals, missed: Mask) -> float:
     return float((at[np.minimum(after, len(at) - 1)] - at[first]).max(initial=0))
 
 
-def _longest_calm(sample: Sample, rate: float) -> int:
-    """The most replies between two misses that came faster than `rate`."""
+def _has_spell(missed: Mask) -> bool:
+    """Whether several misses came close together, as they seldom do by chance."""
+    at = np.flatnonzero(missed)
+    return bool((at[SPELL - 1 :] - at[: 1 - SPELL] <= SPELL).any())
+
+
+def _longest_calm(sample: Sample, counted: Mask, rate: float) -> int:
+    """The most such replies between two misses that came faster than `rate`."""
     at, calms = sample.probes["at"][~sample.missed], np.cumsum(sample.missed)[~sample.missed]
     is_fast = np.arange(len(at)) - at.searchsorted(at - 1) >= rate
-    return int(np.bincount(calms[is_fast]).max(initial=0))
+    return int(np.bincount(calms[is_fast & counted[~sample.missed]]).max(initial=0))
 
 
 def _answered_rate(at: Reals, missed: Mask) -> float:

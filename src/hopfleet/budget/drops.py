@@ -31,6 +31,7 @@ NATS_PER_MISS = 3.0  # between two limits, of which one is commoner and the othe
 REFILLS, SURE_MISSES = 3, 2  # that it must explain, and half of the sure ones
 CURE = 4  # times fewer misses
 BASELINE_S = 10.0  # before the first miss
+WINDOW_S, USED_UP, SHUT_RUN = 10.0, 0.8, 5  # a usual window; of its replies; misses in a row
 
 Probes = NDArray[np.void]
 Mask = NDArray[np.bool_]
@@ -63,6 +64,8 @@ def explain(
         scopes = _scopes(probes)
         if _spares_others(probes, missed):
             scopes = {Kind.UNREACHABLES: scopes[Kind.UNREACHABLES]}
+        elif _hits_others(probes, missed):
+            del scopes[Kind.UNREACHABLES]
         fits = [
             (*fit, kind)
             for kind, rows in scopes.items()
@@ -80,8 +83,11 @@ def explain(
             fits = [fit for fit in fits if (fit[1], fit[3]) not in same]
         if not fits:
             common = rates[needed[Kind.TOTAL] < NATS]
-            if not found and (drained := _crowded_out(probes, missed, since, common)):
-                found[Kind.TOTAL] = drained
+            if not found and (
+                total := _crowded_out(probes, missed, since, common)
+                or _by_window(probes, missed, sure, common)
+            ):
+                found[Kind.TOTAL] = total
             break
         _, rate, dropped, kind = max(fits, key=lambda fit: fit[0])
         found[kind], rows = rate, scopes[kind][dropped]
@@ -136,6 +142,13 @@ def _spares_others(probes: Probes, missed: Mask) -> bool:
     is_near = probes["at"] >= probes["at"][missed].min() - BASELINE_S
     refused, missed = probes["refused"][is_near] != 0, missed[is_near]
     return bool(refused[missed].all() and -missed.sum() * np.log(refused.mean()) > NATS / 3)
+
+
+def _hits_others(probes: Probes, missed: Mask) -> bool:
+    """Whether more other errors than Unreachables were missed, for as long as those were."""
+    if not len(rows := np.flatnonzero(missed & (probes["refused"] != 0))):
+        return False
+    return bool(missed[rows[0] : rows[-1] + 1].sum() > 2 * len(rows))
 
 
 def _in_use(probes: Probes, replies_before: Rows, kind: Kind, rates: Reals) -> Reals:
@@ -209,6 +222,21 @@ def _crowded_out(probes: Probes, missed: Mask, since: float, rates: Reals) -> fl
             in_use = _in_use(probes, np.cumsum(~missed) - ~missed, Kind.TOTAL, np.array([rate]))
             return rate if in_use.max() < _largest_burst(rate) else None
     return None
+
+
+def _by_window(probes: Probes, missed: Mask, sure: Mask, rates: Reals) -> float | None:
+    """The highest of the rates whose window was used up before each of several runs of misses.
+    Two windows' replies may come in a row, and no more."""
+    edges = np.flatnonzero(np.diff(missed, prepend=False, append=False)).reshape(-1, 2)
+    runs = edges[edges[:, 1] - edges[:, 0] >= SHUT_RUN]
+    sure_in = np.array([sure[first:after].sum() for first, after in runs])
+    if np.count_nonzero(sure_in) < 2 or 2 * sure_in.sum() < sure.sum():
+        return None
+    at, replies_at = probes["at"], probes["at"][~missed]
+    given = replies_at.searchsorted(at) - replies_at.searchsorted(at - WINDOW_S)
+    allowed = rates * WINDOW_S
+    fits = (given[runs[sure_in > 0, 0]].min() >= USED_UP * allowed) & (given.max() <= 2 * allowed)
+    return float(rates[fits].max()) if fits.any() else None
 
 
 def _nats(drops: Rows, lucky: Rows, lost: Rows, usual: Rows) -> Reals:

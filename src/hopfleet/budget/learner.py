@@ -184,7 +184,8 @@ class Learner:
             held = rates.get(throttle.kind) or rates.get(Kind.TOTAL, 0) * (
                 throttle.kind is Kind.SOURCE
             )
-            test.restart(self._routers.now, held / 2 or max(test.rate, common / 2))
+            if router.whole.hosted or (held and held / 2 < test.rate):
+                test.restart(self._routers.now, held / 2 or max(test.rate, common / 2))
             self._throttles.begin(throttle)
         return bool(throttle)
 

@@ -135,12 +135,15 @@ class Pools:
                     return self._enlist(self._test, [*members])
 
     def _enlist(self, test: _Test, addresses: list[Address]) -> None:
-        """With the pools that they are in. Each further piece shows more of the router's rate."""
+        """With the pools that they are in. Each further piece shows more of the router's rate.
+        Their whole families are held, so what those answered counts too."""
         routers, backoff = self._routers, test.backoff
         known = {routers.pools[each] for each in addresses if each in routers.pools} - {test.pool}
         addresses = addresses + [each for each, pool in routers.pools.items() if pool in known]
         test.before = {each: routers.pools.get(each) for each in addresses} | test.before
-        probes, missed = self._throttles.sample([*test.before])
+        wholes = dict.fromkeys(routers[each].router.whole for each in test.before)
+        held = [a for whole in wholes for each in (whole, *whole.hosted) for a in each.addresses]
+        probes, missed = self._throttles.sample(held)
         before_s = test.began - TOLD_S - probes["at"][~missed]
         rate = np.count_nonzero((before_s > 0) & (before_s < RATED_S)) / RATED_S
         backoff.restart(

@@ -76,6 +76,8 @@ class Throttles:
         if not (trouble := sample.only(scope & is_new).trouble(excess, usual)):
             return None
         backoff = Backoff(sample.only(scope), trouble, self._routers.now)
+        if not trouble.trouble(excess, LOSS_MARGIN * sample.only(scope).odds_at_rest(backoff.rate)):
+            return None
         meanwhile = scope[sample.probes["at"] >= trouble.probes["at"][0]]
         return Throttle(addresses, kind, backoff, meanwhile.mean() if scope is refused else 1)
 
@@ -111,9 +113,9 @@ class Throttles:
                 self.fail(throttle.addresses, throttle.backoff)
 
     def _is_convincing(self, throttle: Throttle) -> bool:
-        misses = self._misses.of(throttle.addresses)
-        since = throttle.backoff.trouble_at
-        return sum(is_sure for _, at, *_, is_sure in misses if at >= since) >= CONVINCING_MISSES
+        misses, since = self._misses.of(throttle.addresses), throttle.backoff.trouble_at
+        sure = [vantage for _, at, vantage, _, is_sure in misses if is_sure and at >= since]
+        return sum(map(throttle.holds, sure)) >= CONVINCING_MISSES
 
     def _confirm(self, throttle: Throttle, sample: Sample) -> Verdict:
         """A route that was withdrawn for a while seems cured too. A limit's misses return."""
