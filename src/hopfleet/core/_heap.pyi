@@ -1,2 +1,2 @@
-def use_huge_pages() -> None:
-    """For the rest of this process's life. Its small objects' memory is then never given back."""
+def use_own_heap() -> None:
+    """For the rest of the process. The memory of small objects then serves only their size."""

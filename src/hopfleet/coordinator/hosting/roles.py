@@ -29,7 +29,7 @@ from hopfleet.coordinator.processes import Died, ForkServer, Helper
 from hopfleet.coordinator.rounds.chores import last_map, saved_job
 from hopfleet.coordinator.rounds.reporting import FleetSink
 from hopfleet.coordinator.state import KEEPER, KEEPERS, STANDBY, Duty, Phase, Seat
-from hopfleet.core._heap import use_huge_pages
+from hopfleet.core._heap import use_own_heap
 from hopfleet.core.bookings import TRACE_TIMEOUT_S, Slots
 from hopfleet.core.errors import OUT_OF_TIME, HopfleetError, InputError, complaint
 from hopfleet.core.findings import Findings
@@ -95,7 +95,7 @@ async def run_role(config: Config, replica: str, duty: Duty, vacancy: Vacancy, r
     """Hold one role until the round is over or another takes it."""
     if not duty.standby:
         gc.disable()  # see _Role._collect
-        use_huge_pages()
+        use_own_heap()
     kind: type[_Role] = _KeeperRole if vacancy.role.startswith(KEEPER) else _ShardRole
     holder = kind(config, replica, duty, vacancy)
     try:

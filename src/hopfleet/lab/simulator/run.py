@@ -14,7 +14,7 @@ import pyarrow.compute as pc
 
 from hopfleet.budget.keeper.keeper import Keeper
 from hopfleet.builder.build import build
-from hopfleet.core._heap import use_huge_pages
+from hopfleet.core._heap import use_own_heap
 from hopfleet.core.findings import Findings
 from hopfleet.core.job import Job
 from hopfleet.core.reports import ShardStatus
@@ -91,7 +91,7 @@ def simulate(
     round = read_manifest(previous_map).version + 1 if previous_map else 1
     world, routers = World(seed, conditions), Routers(network, seed)
     receipts = array("q")
-    use_huge_pages()
+    use_own_heap()
     with _rare_collections():
         fleet = Fleet(world, job, round, previous_map, make_shard, make_keeper)
         Stage(fleet, partial(AgentProcess, fleet, routers=routers, receipts=receipts))
