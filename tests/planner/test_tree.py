@@ -88,3 +88,27 @@ def test_a_branch_may_enter_the_last_network_where_no_reference_path_does():
     for step in "fork a", "a x", "x last", "fork b", "b y", "y last":
         tree.add(graph.link(*map(at.get, step.split()), ()), Evidence.MEASURED)
     assert tree.entrances() == [at["a"], at["b"]]
+
+
+def test_who_passes_a_router_follows_new_steps_and_ingresses():
+    graph = NamedGraph()
+    tree, z = graph.tree("v a y z $", "w b $"), graph["z"].node
+    tree.ingresses[graph["v"]] = [(0, 0)]
+    assert tree.passing(z) == 0b01
+    tree.ingresses[graph["w"]] = [(1, 0)]
+    assert (tree.passing(z), tree.passing(graph["b"].node)) == (0b01, 0b10)
+    tree.add(*graph.chain("b y"), Evidence.MEASURED)
+    assert tree.passing(z) == 0b11
+    tree.clear()
+    assert tree.passing(z) == 0
+
+
+def test_who_passes_a_router_follows_its_identity():
+    graph = NamedGraph()
+    tree = graph.tree("v a h1 x $", "w b h2 y $")
+    tree.ingresses |= {graph["v"]: [(0, 0)], graph["w"]: [(1, 0)]}
+    assert tree.passing(graph["x"].node) == 0b01
+    graph.chain("h1 y"), graph.chain("h2 x")
+    graph.alias("h1 h2")
+    tree.refresh()
+    assert tree.passing(graph["x"].node) == tree.passing(graph["y"].node) == 0b11

@@ -68,7 +68,7 @@ class Allowance:
         self._prober, self._prefixes, self._rate = prober, prefixes, rate
         self._credit = credit or Room(prober)
         self._sent: Counter[str] = Counter()
-        self._drawn: Counter[tuple[str, Address]] = Counter()
+        self._drawn: dict[tuple[str, Address], int] = {}
         probes = (BLOCK_PROBES + PREFIX_PROBES * prefixes) * min(rate / USUAL_RATE, 1) ** 2
         self.probes = max(int(probes), FEWEST_PROBES * prefixes)
         self.thrift = self.probes / (BLOCK_PROBES + PREFIX_PROBES * prefixes)  # 1 at the usual rate
@@ -77,7 +77,7 @@ class Allowance:
     def allows(self, step: str, router: Address, *, is_last_hop: bool = False) -> bool:
         """Whether a step may begin a test that this router would answer. A last hop gives a reply
         for each prefix anyway, so it has a part of that to spare even if it is the hottest."""
-        prober, drawn = self._prober, self._drawn[step, router]
+        prober, drawn = self._prober, self._drawn.get((step, router), 0)
         # A test has one vantage, so it would queue where required probes can be dealt out.
         if prober.learned_rate(router, LimitKind.SOURCE) and prober.load_s(router) > LEAST_LOAD_S:
             return False
@@ -96,7 +96,7 @@ class Allowance:
 
     def charge(self, step: str, router: Address) -> None:
         """Count a reply. A test that has begun is finished, so it may draw many."""
-        self._drawn[step, router] += 1
+        self._drawn[step, router] = self._drawn.get((step, router), 0) + 1
 
     def take(self, step: str, *routers: Address, probes: int = 1) -> bool:
         """Whether a step has so many probes left, and these routers room. They count as sent."""

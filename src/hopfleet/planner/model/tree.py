@@ -107,12 +107,15 @@ class Tree:
         self._before: dict[Node, list[Arc]] = {}
         self._steps: dict[Arc, tuple[Link, Evidence]] = {}
         self._sightings: dict[Interface, list[Place]] = {}
+        self._passers: dict[Node, int] = {}  # of each, and so of all routers before it
+        self._passers_rest_on: object = None
 
     def clear(self) -> None:
         """Forget every step, as after a route change."""
         for steps in self.next, self._before, self._steps, self._sightings, self.answered:
             steps.clear()
         self.ingresses, self.loose, self.missed_ingresses = {}, [], set()
+        self.forget_passers()
         self.revisions += 1
 
     def add(self, link: Link, evidence: Evidence) -> bool:
@@ -129,6 +132,7 @@ class Tree:
             arcs.append(arc)
             self.fresh.append(arc)
             self._before.setdefault(arc.far, []).append(arc)
+            self._forget_passers_from(arc.far)
         if evidence > self._steps[arcs[0]][1]:
             self.prefer(arc)
         return not known
@@ -193,6 +197,7 @@ class Tree:
             stale |= {arc.near: None for node in moved for arc in self._before.get(node, ())}
             steps = []
             for node in stale:
+                self._forget_passers_from(node)
                 for arc in self.next.pop(node):
                     steps.append(self._steps.pop(arc))
                     self._before[arc.far].remove(arc)
@@ -284,8 +289,26 @@ class Tree:
                 node, hops = arc.near, hops + arc.length
         return random.choice(random.choice(met)) if met else None
 
-    def passing(self, node: Node, known: dict[Node, int], hops: int = 0) -> int:
-        """A bit for each vantage whose flows may pass a router. `known` keeps earlier answers."""
+    def passing(self, node: Node) -> int:
+        """A bit for each vantage whose flows may pass a router."""
+        # Any change of identity may take a tail's ingress to another router.
+        basis = self.ingresses, len(self.ingresses), self.base and len(self._graph.moves)
+        if basis != self._passers_rest_on:
+            self._passers, self._passers_rest_on = {}, basis
+        return self._passing(node, 0)
+
+    def forget_passers(self) -> None:
+        """They take memory, and are seldom wanted once it is written."""
+        self._passers = {}
+
+    def _forget_passers_from(self, node: Node) -> None:
+        stack = [node] if self._passers else []
+        while stack:
+            if self._passers.pop(node := stack.pop(), None) is not None:
+                stack += [arc.far for arc in self.next.get(node, ())]
+
+    def _passing(self, node: Node, hops: int) -> int:
+        known = self._passers
         if (vantages := known.get(node)) is not None or hops >= constants.LONGEST_PATH:
             return vantages or 0
         known[node] = vantages = 0
@@ -295,7 +318,8 @@ class Tree:
             for vantage, _ in self.ingresses.get(each, ()):
                 vantages |= 1 << vantage
         for arc in arcs:
-            vantages |= known.get(arc.near) or self.passing(arc.near, known, hops + 1)
+            more = known.get(arc.near) or self._passing(arc.near, hops + 1)
+            vantages = vantages | more if vantages else more  # a chain shares one number
         known[node] = vantages
         return vantages
 

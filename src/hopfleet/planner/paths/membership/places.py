@@ -1,9 +1,11 @@
 """Where prefixes are compared with a tree: at *places*, each a vantage and a hop on its paths."""
 
+from array import array
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from enum import Enum, auto
+from itertools import filterfalse
 from typing import TypeAlias
 
 import numpy as np
@@ -73,11 +75,6 @@ class Place:
     @property
     def price(self) -> float:
         return max([each.node.price for each in self.likely])
-
-    @property
-    def worth(self) -> float:
-        """A later hop vouches for more of the way."""
-        return (self.hop - constants.OWN_HOPS) * (not self.is_vain) / self.price**2
 
     def lacking(self, met: Collection[Answer]) -> list[set[Answer]]:
         return [each for each in self.branches or [self.usual] if each.isdisjoint(met)]
@@ -167,11 +164,12 @@ class Panel:
 
     def clear(self) -> None:
         self._prefixes = 0
-        self._vantages: set[int] = set()
+        self._vantages: set[Interface] = set()  # as ingresses
         self._places: list[Place] = []  # by vantage, and then by hop
         self._uplinks: list[Place] = []  # the others, on the vantages' own hops
-        self._owners: list[int] = []  # of each place: the number of its vantage
-        self._numbers: list[int] = []  # and of its router
+        # Of each place: its hop, and the numbers of its vantage, its router and its likely ones.
+        self._hops, self._owners, self._numbers, self._kinds = (array("q") for _ in range(4))
+        self._likely: dict[tuple[Interface, ...], tuple[int, Place]] = {}  # with the first such
         self._routers: dict[tuple[Address, bool], tuple[int, Interface]] = {}
         self._steps: dict[tuple[Interface, int], list[Place]] = {}
         self._forks: dict[_Fork, Place] = {}
@@ -200,9 +198,10 @@ class Panel:
             return
         tree.refresh()
         self._forget_shares()
-        others = [vantage for [(vantage, _)] in ingresses.values() if vantage not in self._vantages]
-        for vantage in tracer.random.sample(others, count):
-            self._vantages.add(vantage)
+        others = [*filterfalse(self._vantages.__contains__, ingresses)]
+        for ingress in tracer.random.sample(others, count):
+            self._vantages.add(ingress)
+            [(vantage, _)] = ingresses[ingress]
             paths = _Paths(tracer, tree, vantage)
             owner = self._owners[-1] + 1 if self._owners else 0
             for arc in filter(self._has, paths.reference_path):
@@ -214,7 +213,10 @@ class Panel:
                     self._numbers.append(self._routers.setdefault(key, (len(self._routers), at))[0])
                     place.usual -= {k for k in place.usual if k and self.is_past(k)}
                     self._places.append(place)
+                    self._hops.append(place.hop)
                     self._owners.append(owner)
+                    kind = self._likely.setdefault(tuple(place.likely), (len(self._likely), place))
+                    self._kinds.append(kind[0])
                     self._steps.setdefault((at, bool(place.beyond) * (n + 1)), []).append(place)
             for fork, (arcs, hop) in paths.forks.items():
                 self._width += len(arcs) * (fork not in self._passers)
@@ -261,9 +263,10 @@ class Panel:
 
     def draw(self, prefixes: Array) -> tuple[Array, list[Place]]:
         """Rows of prefix and place."""
-        random = np.random.default_rng(self._tracer.random.getrandbits(64))
+        seed = self._tracer.random.getrandbits(64)
         if not (each := self._each):
             return prefixes[:0], []
+        random = np.random.default_rng(seed)
         self._drawn += len(prefixes)
         is_stale = self._tracer.prober.now > self._stale_at
         if is_stale or PLACES_A_PREFIX * self._drawn > len(self._places):
@@ -289,9 +292,12 @@ class Panel:
 
     def draw_uplinks(self, prefixes: Array) -> tuple[Array, list[Place]]:
         """More such rows. A gateway may choose its uplink by prefix, and no later hop show it."""
-        random = np.random.default_rng(self._tracer.random.getrandbits(64))
+        seed = self._tracer.random.getrandbits(64)
+        if not (self._uplinks and self._each):
+            return prefixes[:0], []
+        random = np.random.default_rng(seed)
         # What they show puts only their own vantages' paths right.
-        worth = len(self._vantages) / len(self._tracer.graph.vantages) * (self._each > 0)
+        worth = len(self._vantages) / len(self._tracer.graph.vantages)
         each = UPLINK_PROBES * worth / self._tree.destination.prefixes
         shares = self._uplink_shares = self._uplink_shares or [
             min(each / len(self._uplinks), self._room(k.likely[0])) for k in self._uplinks
@@ -341,7 +347,11 @@ class Panel:
         owners, routers = np.array(self._owners), np.array(self._numbers)
         ats = [at for _, at in self._routers.values()]
         room = np.array([*map(self._room, ats)]) * (owners[-1] + 1) / each
-        shares = np.array([place.worth for place in self._places])
+        prices = np.array([place.price for _, place in self._likely.values()])
+        is_vain = np.array([place.is_vain for place in self._places])
+        # A later hop vouches for more of the way.
+        hops = np.array(self._hops) - constants.OWN_HOPS
+        shares: Array = hops * ~is_vain / prices[self._kinds] ** 2
         for _ in range(MOST_FILLINGS):
             shares /= np.bincount(owners, shares)[owners] + 1e-12
             cuts = np.minimum((room + 1e-18) / (np.bincount(routers, shares) + 1e-18), 1)

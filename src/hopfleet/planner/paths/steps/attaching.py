@@ -67,15 +67,16 @@ class Border:
             tree.inside = inside
             ingresses: dict[Interface, list[Place]] = {}
             ahead: dict[Node, tuple[Interface | None, int]] = {}  # the ingress, and the hops to it
+            onward = tree.next.get  # `reference_path` would take twice as long
             for start, [(vantage, hop)] in tree.ingresses.items():
-                way, ingress, hops = [], None, 0
-                for arc in tree.reference_path(start.node):
-                    if (
-                        arc.near in inside or arc.near in ahead
-                    ):  # most reference paths soon join another
-                        ingress, hops = ahead.get(arc.near) or (arc.near.interfaces[0], 0)
+                way: list[Arc] = []
+                node, ingress, hops = start.node, None, 0
+                while (arcs := onward(node)) and len(way) < constants.LONGEST_PATH:
+                    if node in ahead or node in inside:  # most paths soon join another
+                        ingress, hops = ahead.get(node) or (node.interfaces[0], 0)
                         break
-                    way.append(arc)
+                    way.append(arcs[0])
+                    node = arcs[0].far
                 for arc in reversed(way):
                     ahead[arc.near] = ingress, (hops := hops + arc.length)
                 if ingress:

@@ -30,7 +30,7 @@ async def check_steps(tracer: Tracer, tree: Tree, prefixes: int = 1) -> None:
     step is measured if the paths that it is likely to spoil are worth the next router's price.
     That likelihood falls with each check that holds, so few classes check at any one router."""
     tree.refresh()
-    checks, uplinks, known = list[Work[None]](), list[Work[None]](), dict[Node, int]()
+    checks, uplinks = list[Work[None]](), list[Work[None]]()
     avoided = {each.node for each in tree.avoided - tree.answered}
     firsts = [arcs[0] for start in tree.ingresses if (arcs := tree.next.get(start.node))]
     gateways = set() if tree.base else {arc.far for arc in firsts if not arc.between}
@@ -47,7 +47,7 @@ async def check_steps(tracer: Tracer, tree: Tree, prefixes: int = 1) -> None:
             doubt = (tracer.refuted[near] + 0.5) / (tracer.checked[near] + 0.5 / usual)
             if tree.last and any(k.arc is arc for k in tree.last.links.get(near, ())):
                 doubt *= 1 - tree.last.trust
-            worth = doubt * path_worth * tree.passing(near, known).bit_count()
+            worth = doubt * path_worth * tree.passing(near).bit_count()
             if worth > min(arc.far.price, arc.far.search_price) or (
                 _is_suspect(tree, arc, avoided) and not tracer.is_hot(arc.links[0].far)
             ):
@@ -80,7 +80,7 @@ def _is_common_silence(tracer: Tracer, tree: Tree, arc: Arc) -> bool:
     if None not in arc.between or arc.far is tracer.graph.end.node:
         return False
     tree = tree.base or tree
-    return tree.passing(arc.near, {}).bit_count() >= constants.COMMON_SILENCE * len(tree.ingresses)
+    return tree.passing(arc.near).bit_count() >= constants.COMMON_SILENCE * len(tree.ingresses)
 
 
 def _is_settled(tree: Tree, near: Interface) -> bool:

@@ -4,6 +4,7 @@ The map works out who sees which *reply source*. This only makes sure that the v
 """
 
 from contextlib import suppress
+from functools import cache
 from itertools import islice
 
 from hopfleet.planner import constants
@@ -24,12 +25,12 @@ async def ask_for_reply_sources(tracer: Tracer, tree: Tree, prefixes: int) -> No
     gather = tracer.tasks.gather
     await gather(
         _view(tracer, tree, link, FIRST_VIEWERS - met.bit_count())
-        for link, met, passing in _ways_in(tree)
-        if met.bit_count() < FIRST_VIEWERS and passing & ~met
+        for link, met in _ways_in(tree, 1)
+        if met.bit_count() < FIRST_VIEWERS and tree.passing(link.near.node) & ~met
     )
-    ways = [way for way in _ways_in(tree) if len(way[0].far.node.interfaces) > 1]
-    faced = {k.far.node for k, *_ in ways if len(k.arc.interfaces) > 1 or k.far.node.is_shared}
-    ways = [way for way in ways if way[0].far.node in faced]
+    several = _ways_in(tree, 2)
+    faced = {k.far.node for k, _ in several if len(k.arc.interfaces) > 1 or k.far.node.is_shared}
+    ways = [(k, met, tree.passing(k.near.node)) for k, met in several if k.far.node in faced]
     most = FEWEST_VIEWERS + 2 * prefixes
     await gather(_view(tracer, tree, link, most) for link, met, passing in ways if passing & ~met)
     await gather(
@@ -40,15 +41,16 @@ async def ask_for_reply_sources(tracer: Tracer, tree: Tree, prefixes: int) -> No
     )
 
 
-def _ways_in(tree: Tree) -> list[tuple[Link, int, int]]:
-    """Into each router that may have several: a link, who has seen it, and who comes by."""
+def _ways_in(tree: Tree, addresses: int) -> list[tuple[Link, int]]:
+    """Into each router that may have several, and has at least so many known `addresses`: a link,
+    and who has seen it."""
     tree.refresh()
-    known: dict[Node, int] = {}
+    viewers = cache(_viewers)  # a hub has many ways in
     return [
-        (arc.links[0], met, tree.passing(near, known))
+        (arc.links[0], met)
         for near, arcs in tree.next.items()
         for arc in arcs
-        if near.before and (met := _viewers(arc.far))
+        if len(arc.far.interfaces) >= addresses and near.ways_in and (met := viewers(arc.far))
     ]
 
 
@@ -66,11 +68,11 @@ async def _view(tracer: Tracer, tree: Tree, link: Link, most: int) -> None:
     """No link leads on from a last hop's reply sources. So in a small fleet only many flows
     from each vantage tell them from the branches of a balancer."""
     tree.refresh()
-    node, places = link.far.node, tree.places(link.near.node)
+    node = link.far.node
     insists = len(tracer.graph.vantages) <= FEWEST_VIEWERS <= most and tree.ends_at(node)
     if not (met := _viewers(node)) or tracer.is_hot(link.far):
         return
-    tracer.random.shuffle(places)
+    tracer.random.shuffle(places := tree.places(link.near.node))
     unmet = (place for place in places if insists or not met >> place[0] & 1)
     unasked = (place for place in unmet if tracer.claim(node.key, place[0], _VIEWED))
     chosen = [*islice(unasked, most)] * (WAVES[1] if insists else 1)

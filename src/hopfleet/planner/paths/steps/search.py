@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter, defaultdict
+from collections.abc import Container
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import cycle, islice
@@ -193,7 +194,6 @@ class Search:
             for node in [node for node, tally in tallies.items() if tally.at.node is not node]:
                 tally = tallies.pop(node)
                 tallies.setdefault(tally.at.node, tally)
-        passing: dict[Node, int] = {}
         wanted: dict[Node, None] = {}
         claimed: list[int] = []
         for arc in fresh:
@@ -205,9 +205,9 @@ class Search:
                 continue
             if node not in self._revisited and lacking(tree, node):
                 self._revisited.add(node)
-                stretch, passers = hash((*self._keys(arc)[:3],)), self._passing(node, passing)
+                stretch, passers = hash((*self._keys(arc)[:3],)), self._passing(node)
                 self._group.start(self._revisit(arc.links[0].near, stretch, passers))
-            if keys := self._claim(arc, passing):
+            if keys := self._claim(arc):
                 claimed += keys
                 wanted[node] = None
             if not tree.base and len(fork := tree.next[node]) > 1:
@@ -220,12 +220,12 @@ class Search:
         for node in wanted:
             self._start(tallies[node], is_served=True)
 
-    def _passing(self, node: Node, known: dict[Node, int]) -> float:
+    def _passing(self, node: Node) -> float:
         """The paths that pass a router, in prefixes from all vantages."""
-        vantages = self._tree.passing(node, known).bit_count()
+        vantages = self._tree.passing(node).bit_count()
         return self._prefixes * vantages / len(self._tracer.graph.vantages)
 
-    def _claim(self, arc: Arc, passing: dict[Node, int]) -> list[int]:
+    def _claim(self, arc: Arc) -> list[int]:
         """The keys that this tree takes on, if the fleet has yet to search here."""
         tree, node, searched = self._tree, arc.near, self._tracer.searched
         own, *stretches = self._keys(arc)
@@ -236,7 +236,7 @@ class Search:
         if shared is not None and (is_new or tree.is_particular(node) or self._has_room(node)):
             while (turn := hash((node.key, node.searches))) in searched:  # all shards' count
                 node.searches += 1
-            passers = self._passing(node, passing) if len(node.arcs) > 1 else 0
+            passers = self._passing(node) if len(node.arcs) > 1 else 0
             worth = effort.worth(tree, arc, shared, passers)
             if effort.flows_worth([arc], worth):
                 keys = stretches if worth >= 2**effort.THOROUGH else stretches[: shared + 1]
@@ -370,10 +370,10 @@ class Search:
             return 1
         return 1 + constants.HEAT_PRICE * prober.heat(address) ** 2
 
-    async def _follow(self, first: _Tally, flow: Flow, hop: int) -> set[Node]:
+    async def _follow(self, first: _Tally, flow: Flow, hop: int) -> Container[Node]:
         """For as many hops as have a use for it. Returns the routers passed."""
         tracer, tallies = self._tracer, self._tallies
-        passed: set[Node] = set()
+        passed: dict[Node, None] = {}  # a set's order would follow addresses in memory
         tally: _Tally | None = first
         with suppress(Unsent):
             while tally:
@@ -393,7 +393,7 @@ class Search:
                         tallies[node].passed += 1
                     if node not in passed:
                         self._passers[node, flow.vantage].append(flow.target)
-                    passed.add(node)
+                    passed[node] = None
                     if self._is_endless(node):
                         self._endless.add(node)
                         tracer.endless.update(self._around(node))

@@ -42,6 +42,7 @@ class ReferencePaths:
             if joined := self._write_head(tree, ingress, vantage, passes, shown):
                 self._write_onward(tree, joined, written)
         self._note("trees", tree.prefix, None)
+        tree.forget_passers()
         return shown | written
 
     def write_tail(
