@@ -14,7 +14,7 @@ from hopfleet.planner.last_hops.view import View
 from hopfleet.planner.last_hops.views import Views
 from hopfleet.planner.probing import Unsent
 
-FIRST_WAYS = 2  # two in three tell, and each takes about 100 probes
+FIRST_WAYS = 2  # that are read before the rest; two in three tell, and each takes some 100 probes
 
 
 class WaysIn:
@@ -67,12 +67,14 @@ class WaysIn:
         return best
 
     async def _search(self, loop: Opinion, others: list[Opinion]) -> Opinion:
-        views, gather = self._views, self._context.prober.tasks.gather
+        views, gather, trace = self._views, self._context.prober.tasks.gather, loop.trace
         tried = [each.view.vantage for each in (loop, *others)]
         # A fickle loop takes hundreds of probes, and its balancer may lie on every way.
-        left = constants.FLOW_TRIES if loop.trace.is_fickle else constants.WAYS_INTO_LOOP
+        left = constants.FLOW_TRIES if trace.is_fickle else constants.WAYS_INTO_LOOP
         wave: Sequence[Opinion | View] = others
-        most = FIRST_WAYS
+        # A second wave would hold the round up, where each reading takes half a minute.
+        is_slow = trace.is_fickle or any(hop not in trace.routers for hop in trace.turn or ())
+        most = left if is_slow or len(others) >= FIRST_WAYS else FIRST_WAYS
         while not any(found := await gather(self._enter(loop, each) for each in wave)):
             if (left := left - len(wave)) <= 0:
                 return loop
@@ -82,7 +84,7 @@ class WaysIn:
                     return loop
                 tried.append(view.vantage)
                 wave.append(view)
-            most = left  # the rest at once, since each reading may take half a minute
+            most = left
         return next(filter(None, found))
 
     async def _enter(self, loop: Opinion, way: Opinion | View) -> Opinion | None:
