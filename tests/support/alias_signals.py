@@ -96,6 +96,9 @@ class World:
     def save(self, result, reading):
         self.readings.append((result.target, len(self.readings), *reading))
 
+    def suspect(self, address, source):
+        pass
+
     def sleep(self, seconds):
         future = Future()
         self.after(seconds, lambda: self.tasks.resolve(future, None))

@@ -97,6 +97,11 @@ class Identities:
             self._join(node, self._node(alias))
         self.add_traits(address, PROBED)
 
+    def add_refuser(self, address: Address, source: Address) -> None:
+        """A row of the `refusers` findings."""
+        self.add_signals(address, Signals.COMMON_SOURCE, None)
+        self.add_siblings(address, source, terminal=True)
+
     def add_traits(self, address: Address, traits: int) -> None:
         if not is_identity(address):
             return

@@ -30,6 +30,9 @@ class Prober(Protocol):
     def save(self, result: Result, reading: Reading) -> None:
         """Put a fragment id on record, for the map's builder to check."""
 
+    def suspect(self, address: Address, source: Address) -> None:
+        """Tell the budget of a source that is the address's router or a firewall before it."""
+
 
 class Retries:
     """Whether second tries pay. Many routers never give a signal, and loss looks the same."""
@@ -69,25 +72,31 @@ async def error_source(prober: Prober, address: Address) -> Address | None:
     source = result.responder
     if source is None or not is_identity(source):
         return None
-    return source if source == address or await _has_arrived(prober, result, vantage) else None
+    if source == address or await _has_arrived(prober, result, source, vantage):
+        return source
+    return None
 
 
-async def _has_arrived(prober: Prober, refusal: Result, vantage: int) -> bool:
+async def _has_arrived(prober: Prober, refusal: Result, source: Address, vantage: int) -> bool:
     """Whether the probe was refused by its target, and not by a firewall in front of that.
 
     An Echo Reply must come from equally far. Without one, the refuser must not be on the way.
     """
     echo = await _send(prober, Method.ICMP, refusal.target, vantage)
     if echo and echo.responder:
+        if echo.outcome != Outcome.REACHED:
+            return False
         is_as_far = way_back(echo.reply_hop_limit) == way_back(refusal.reply_hop_limit)
-        return echo.outcome == Outcome.REACHED and is_as_far
+        if not is_as_far:  # the two may have taken branches of different lengths
+            prober.suspect(refusal.target, source)
+        return is_as_far
     # Linux lowers the hop limit before it filters, so this one would expire at the firewall.
     if (short := MAX_HOP_LIMIT - refusal.quoted_hop_limit) <= 0:
         return True
     before = await _send(prober, Method.UDP, refusal.target, vantage, short)
     if before is None or before.outcome != Outcome.TIME_EXCEEDED:
         return False
-    return before.responder != refusal.responder
+    return before.responder != source
 
 
 async def read_id(prober: Prober, address: Address, vantage: int) -> Reading | None:

@@ -256,6 +256,8 @@ SCHEMAS: dict[str, pa.Schema] = {
     "limits": _schema(address=ADDRESS, kind=_U8, rate=pa.float32(), patience=_U16),
     # What alias probes showed. `alias` is a confirmed alias, or null.
     "aliases": _schema(address=ADDRESS, signals=_U8, alias=ADDRESS),
+    # A Port Unreachable from `source` that may be a firewall's. Only the budget heeds it.
+    "refusers": _schema(address=ADDRESS, source=ADDRESS),
     # It gave this `id` to the result `probe`, between these times.
     "fragment_ids": _schema(
         address=ADDRESS, probe=pa.int64(), id=_U32, asked=pa.float64(), answered=pa.float64()

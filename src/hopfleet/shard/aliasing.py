@@ -102,6 +102,9 @@ class Aliasing:
     def save(self, result: Result, reading: Reading) -> None:
         self._prober.note("fragment_ids", result.target, result.id, *reading)
 
+    def suspect(self, address: Address, source: Address) -> None:
+        self._prober.note("refusers", address, source)
+
     async def ask(
         self, method: Method, address: Address, vantage: int, hop_limit: int
     ) -> Result | None:

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from hopfleet.aliases.hosts import Hosts, Standing
 from hopfleet.aliases.identities import Identities
-from hopfleet.budget.keeper.news import EVIDENCE, read_rows
+from hopfleet.budget.keeper.news import MAPPED_EVIDENCE, read_rows
 from hopfleet.budget.keeper.reports import News
 from hopfleet.core.addresses import Address
 from hopfleet.core.arrays import packed
@@ -165,7 +165,7 @@ def _recorded(last: Map) -> tuple[Ties, Ties]:
 def _weighed_anew(last: Map, job: Job) -> Ties:
     """For a round that saved no hosts. With a large one, no probe is booked for a minute."""
     earlier = Identities(job.inventory)
-    for name in EVIDENCE:
+    for name in MAPPED_EVIDENCE:
         _weigh(earlier, name, to_rows(last.findings(name)))
     return earlier.settle()
 
@@ -175,6 +175,9 @@ def _weigh(identities: Identities, table: str, rows: Sequence[Row]) -> None:
         for near, far, gap, per_packet in rows:
             if not per_packet:
                 identities.add_step(near, far, gap)
+    elif table == "refusers":
+        for row in rows:
+            identities.add_refuser(*row)
     else:
         add = identities.add_siblings if table == "siblings" else identities.add_signals
         for row in rows:

@@ -10,7 +10,8 @@ from hopfleet.budget.keeper.reports import News
 from hopfleet.planner.probing import Row
 from hopfleet.planner.survey import SHARED
 
-EVIDENCE = "links", "siblings", "aliases"  # from which the keeper draws identities
+MAPPED_EVIDENCE = "links", "siblings", "aliases"
+EVIDENCE = *MAPPED_EVIDENCE, "refusers"  # from which the keeper draws identities
 TABLES = tuple(dict.fromkeys((*EVIDENCE, *SHARED)))
 MOST_ROWS = 2_000  # in one item, which is read without a pause
 KEPT_CHANGES = 2_000
