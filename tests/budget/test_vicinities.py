@@ -2,10 +2,11 @@
 
 from dataclasses import replace
 
+import pytest
 from msgspec import structs
 
 from hopfleet.lab.emulator.drawing import Drawing
-from hopfleet.lab.emulator.tables import Fate, Fragments, PortReply
+from hopfleet.lab.emulator.tables import Fate, Fragments, PortReply, Source
 from tests.budget.test_guesses import all_fast, play
 from tests.budget.test_hubs import scattered
 from tests.budget.test_overruns import overrun, tally
@@ -23,6 +24,37 @@ def test_an_unlisted_one_that_ignores_probes(tmp_path):
     run = play(network, network.job(), tmp_path, limit_s=45)
     assert tally(drawing, run, "hub")["requests"] > 300
     assert not overrun(drawing, run)
+
+
+def egresses_behind_uneven_ways(port_reply, silent):
+    """Its Echoes come back over three distances, and no link shows that they are egresses."""
+    drawing = Drawing(12, seed=2).link("core a in").link("core b c in").link("core d e f in")
+    drawing.sites(f"core a in hub {'n#' if silent else 'n# m#|o# edge#'}", 8, targets=20)
+    all_fast(drawing).set("n#", source=Source.LOOPBACK, silent=silent).set("in", silent=silent)
+    usual = {"inventory": False, "rate": 100, "burst": 10, "fragments": Fragments.NONE}
+    return drawing.set("hub", source=Source.TO_DESTINATION, port_reply=port_reply, **usual)
+
+
+def pieces_of_hub(drawing, run):
+    known, own = run.keeper.calendar.routers, run.network.addresses_of(*drawing.routers("hub"))
+    pieces = [known[each].router for each in own if each in known]
+    assert len(pieces) >= 8
+    return pieces
+
+
+@pytest.mark.parametrize("silent", [False, True])
+def test_egresses_behind_branches_of_three_lengths(tmp_path, silent):
+    network = (drawing := egresses_behind_uneven_ways(PortReply.NONE, silent)).network()
+    run = play(network, network.job(), tmp_path, limit_s=40)
+    assert tally(drawing, run, "hub")["requests"] > 300
+    assert not overrun(drawing, run)
+    assert len({each.vicinity for each in pieces_of_hub(drawing, run)}) == 1
+
+
+def test_their_refusals_tie_them_though_their_echoes_come_from_elsewhere(tmp_path):
+    network = (drawing := egresses_behind_uneven_ways(PortReply.COMMON, False)).network()
+    run = play(network, network.job(), tmp_path, limit_s=40)
+    assert len(set(pieces_of_hub(drawing, run))) == 1
 
 
 def test_a_tight_one_that_is_listed_by_one_address(tmp_path):

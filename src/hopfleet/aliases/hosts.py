@@ -90,6 +90,7 @@ class Hosts:
                 if address in self._tight:
                     self._tight_listed.append(len(self._addresses))
                 self._addresses.append(address)
+                self._vicinities.add(address)
         if len(self._addresses) > self._counts.shape[1]:
             self._counts = np.pad(self._counts, ((0, 0), (0, len(self._addresses))))
         columns = np.fromiter(map(self._columns.__getitem__, addresses), np.intp)
@@ -210,8 +211,8 @@ class Hosts:
         is_located = position.is_comparable or weight * (1 + leads_on) >= LOCATED_REPLIES
         is_settled = is_whole or (is_alone and (position.is_echoed or is_placed))
         is_adrift = not position.is_echoed and self._is_dead_end(columns)
-        is_mute_egress = is_egress and not position.is_echoed
-        first = self._vicinities.place(columns, position, near, is_mute_egress)
+        may_be_egress = is_egress or (position.is_echoed and identities.may_hide_egresses(identity))
+        first = self._vicinities.place(columns, position, near, may_be_egress and not is_whole)
         return host, Standing(
             position.seen_by,
             is_located,

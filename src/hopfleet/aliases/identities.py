@@ -32,6 +32,10 @@ SIBLING = 0.02  # parallel links or a diamond: enough only for an address with n
 MAX_TIES, MAX_SIBLING_TIES = 64, 4  # two addresses that both have this many get no new one
 
 
+def _silence_before(address: Address) -> Address:
+    return SILENT_LAN + hashlib.blake2s(address, digest_size=8).digest()
+
+
 class _Agenda:
     """A set of nodes that gives up the lowest, and so the hottest, first."""
 
@@ -75,7 +79,7 @@ class Identities:
     def add_step(self, near: Address, far: Address, gap: int = 0) -> None:
         """Two routers answered one flow, with `gap` silent hops between them."""
         if gap and is_identity(far):
-            far = SILENT_LAN + hashlib.blake2s(far, digest_size=8).digest()
+            far = _silence_before(far)
         if pair := self._pair(near, far):
             for node, mark in self._graph.add_step(*pair):
                 self._confer(node, mark)
@@ -220,6 +224,18 @@ class Identities:
     def may_be_egresses(self, address: Address) -> bool:
         nodes = self._group(address).nodes()
         return 2 * sum(map(self._may_be_egress, nodes)) >= len(nodes) > 0
+
+    def may_hide_egresses(self, address: Address) -> bool:
+        """Whether half of its addresses have links that an egress could have too."""
+        nodes = self._group(address).nodes()
+        return 2 * sum(map(self._may_hide_egress, nodes)) >= len(nodes) > 0
+
+    def _may_hide_egress(self, node: Node) -> bool:
+        """It leads to a single router or onto a LAN, or lies between silences."""
+        graph = self._graph
+        if onward := {self._groups.of[far] for far in graph.after(node)}:
+            return len(onward) == 1 or graph.may_be_on_lan(node)
+        return _silence_before(graph.addresses[node]) in graph.nodes
 
     def _may_be_egress(self, node: Node) -> bool:
         """An ingress follows one router, unless it is on a LAN. A loopback leads to many."""

@@ -111,6 +111,13 @@ class Positions:
         alike: Columns = columns[agree(echoes, position.places[:LANDMARKS]).all(axis=0)]
         return alike
 
+    def echoing_as_far(self, position: Position, columns: Columns) -> Columns:
+        """Those of the addresses that most landmarks hear as soon, over however many routers."""
+        echoes = self._table[:LANDMARKS].take(columns, axis=1, mode="clip")
+        agreed = are_as_far(echoes, position.places[:LANDMARKS]).sum(axis=0)
+        there: Columns = columns[2 * agreed > LANDMARKS]
+        return there
+
     def are_echoed(self, columns: Columns) -> NDArray[np.bool_]:
         return np.asarray(self._table[:LANDMARKS].take(columns, axis=1, mode="clip").all(axis=0))
 

@@ -79,6 +79,8 @@ class Identifier:
             _weigh(identities, item.table, rows := read_rows(item.rows))
             if item.table == "aliases":  # signals may part it from its host
                 self._hosts.revisit(address for address, *_ in rows)
+            elif item.table == "links":  # replies show no step across a silence
+                self._hosts.revisit(end for *ends, gap, _ in rows if gap for end in ends)
         if evidence.answers:
             self._hosts.hear(_from_routers(evidence.answers))
         if self._is_current:
