@@ -12,6 +12,17 @@ BLOCK_BYTES = 6  # an operator numbers its routers from a few /48s
 _IPV4_MAPPED = bytes(10) + b"\xff\xff"
 _UNSPECIFIED = bytes(16)
 
+MOST_SHARED = 1 << 20  # addresses; a round of 80,000 routers has half as many
+_shared: dict[Address, Address] = {}
+
+
+def shared(address: Address) -> Address:
+    """One copy of each. Every decoded result and row brings its own, which planners would keep.
+    A dictionary also finds its own key without reading it."""
+    if len(_shared) >= MOST_SHARED:
+        _shared.clear()
+    return _shared.setdefault(address, address)
+
 
 def parse(text: str) -> Address:
     """Raise ValueError unless `text` is an IPv6 address."""

@@ -5,20 +5,9 @@ from collections.abc import Callable, Iterable
 
 import pyarrow as pa
 
-from hopfleet.core.addresses import Address
 from hopfleet.core.findings import SCHEMAS, Findings
 from hopfleet.planner.hop_rows import HopRows
 from hopfleet.planner.probing import Row
-
-MOST_SHARED = 1 << 20  # addresses; a round of 80,000 routers has half as many
-_shared: dict[Address, Address] = {}
-
-
-def shared(address: Address) -> Address:
-    """One copy of each. Every decoded result and row brings its own, which planners would keep."""
-    if len(_shared) >= MOST_SHARED:
-        _shared.clear()
-    return _shared.setdefault(address, address)
 
 
 class Notebook:

@@ -9,7 +9,7 @@ from typing import Any, NamedTuple, Protocol, TypeAlias
 import numpy as np
 from numpy.typing import ArrayLike
 
-from hopfleet.core.addresses import Address
+from hopfleet.core.addresses import Address, shared
 from hopfleet.core.arrays import NONE, Array
 from hopfleet.core.blocklist import Blocklist
 from hopfleet.core.findings import ADDRESS, NO_PREFIX, SCHEMAS, Findings, LimitKind, Purpose
@@ -64,8 +64,9 @@ class AddressIds:
         return self._addresses[id]
 
     def id(self, address: Address) -> int:
-        id = self._ids.setdefault(address, len(self._addresses))
-        if id == len(self._addresses):
+        if (id := self._ids.get(address)) is None:
+            address = shared(address)
+            id = self._ids[address] = len(self._addresses)
             self._addresses.append(address)
         return id
 

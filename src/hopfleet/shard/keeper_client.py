@@ -7,7 +7,7 @@ from itertools import islice
 from hopfleet.budget.keeper.news import read_rows, write_news
 from hopfleet.budget.keeper.reports import Advice, Cursors, News, Report
 from hopfleet.budget.pricing.gauges import SHORTEST_ROUND_S
-from hopfleet.core.addresses import Address
+from hopfleet.core.addresses import Address, shared
 from hopfleet.core.reports import RouterLoad
 from hopfleet.planner.probing import Plan, Row
 from hopfleet.shard.dispatcher import Dispatcher
@@ -72,10 +72,11 @@ class KeeperClient:
         self._cursors, self._is_known = advice.cursors, True
         prober, gauges = self._prober, self._prober.gauges
         known = gauges.identities
-        if moved := {a: to for a, to in advice.identities.items() if known.get(a, a) != to}:
+        told = advice.identities.items()
+        if moved := {shared(a): shared(to) for a, to in told if known.get(a, a) != to}:
             known |= moved
             self._plan.identify(moved)
-        gauges.loads_s |= advice.heat
+        gauges.loads_s.update(zip(map(shared, advice.heat), advice.heat.values(), strict=True))
         gauges.hottest_s = max(advice.hottest_s, SHORTEST_ROUND_S)
         gauges.take_limits(advice.limits, moved)
         for vantage in self._troubles.keys() | advice.troubles.keys():

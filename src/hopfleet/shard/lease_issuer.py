@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from statistics import median_low
 
+from hopfleet.core.addresses import shared
 from hopfleet.core.job import Job
 from hopfleet.core.probes import (
     MAX_BEAT_S,
@@ -17,7 +18,6 @@ from hopfleet.core.probes import (
     Probe,
     Result,
 )
-from hopfleet.planner.notebook import shared
 from hopfleet.shard.probation import Probation
 from hopfleet.shard.punctuality import SPELL_S, Punctuality
 

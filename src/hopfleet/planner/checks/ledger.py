@@ -45,7 +45,7 @@ class Ledger:
         self.times_rerouted: Counter[int] = Counter()
         self._rerouted: dict[int, int] = {}
         # The keys of this shard's own searches, after the last result until they were done.
-        self._searched: list[tuple[float, list[int]]] = []
+        self._searched: list[tuple[float, Array]] = []
         self._last_time = math.nan
         self._retraced: dict[int, int] = {}
         self._shown: dict[Address | None, Address | None] = {}  # by stand-in
@@ -68,7 +68,7 @@ class Ledger:
             self._bases[to_numpy(trees["tree"])] = pc.coalesce(trees["base"], trees["tree"])
             self.is_written[to_numpy(trees["tree"])] = True
         if searched := batch.get("searched"):
-            self._searched.append((self._last_time, pc.list_flatten(searched["keys"]).to_pylist()))
+            self._searched.append((self._last_time, to_numpy(pc.list_flatten(searched["keys"]))))
         for prefix, _, id in rows_of(batch.get("rerouted")):
             self.times_rerouted[prefix] += id > self._rerouted.get(prefix, -1)
             self._rerouted[prefix] = id
@@ -97,7 +97,7 @@ class Ledger:
 
     def searched_since(self, time: float) -> list[int]:
         """The keys of the searches that may have ended after it."""
-        return [key for ended, keys in self._searched if not ended < time for key in keys]
+        return [key for ended, keys in self._searched if not ended < time for key in keys.tolist()]
 
     def where(self, name: str, column: str, values: Iterable[object] | pa.Array) -> pa.Table:
         table = pa.concat_tables(self._joined[name] + self._loose[name])

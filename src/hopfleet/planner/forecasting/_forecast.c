@@ -137,7 +137,7 @@ static void find_approaches(Reply *reply, PyObject *interface) {
     }
     int hops = 2, most = BEAM * BEAM / 2;
     for (int done = 0; hops < reply->hop && nodes.count < most; hops++) {
-        for (int i = done; i < nodes.count; i++) __builtin_prefetch(&OF(nodes.at[i], Node_ways_in));
+        for (int i = done; i < nodes.count; i++) __builtin_prefetch(&OF(nodes.at[i], Node_before));
         for (int i = done; i < nodes.count; i++) __builtin_prefetch(&WAYS_IN(nodes.at[i])->ob_item);
         for (int i = done; i < nodes.count; i++) __builtin_prefetch(WAYS_IN(nodes.at[i])->ob_item);
         for (int end = nodes.count; done < end; done++) {

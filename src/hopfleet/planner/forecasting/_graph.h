@@ -5,7 +5,7 @@
 typedef PyObject Node, Arc;
 
 #define FIELDS(F)                                                                                  \
-    F(Node, arcs) F(Node, ways_in) F(Node, interfaces) F(Node, price) F(Node, trees)               \
+    F(Node, arcs) F(Node, before) F(Node, interfaces) F(Node, price) F(Node, trees)                \
     F(Node, version) F(Arc, between) F(Arc, far) F(Arc, length) F(Arc, near) F(Arc, twins)         \
     F(Node, taken) F(Arc, number) F(Link, arc) F(Interface, address) F(Interface, before)          \
     F(Interface, node)
@@ -24,7 +24,7 @@ static PyTypeObject *NodeType, *ArcType, *InterfaceType, *LinkType;
 #define OF(object, field) (*(PyObject **)((char *)(object) + field))
 #define WHOLE(object, field) PyLong_AsLong(OF(object, field))
 #define PRICE(node) PyFloat_AsDouble(OF(node, Node_price))
-#define WAYS_IN(node) ((PyListObject *)OF(node, Node_ways_in))
+#define WAYS_IN(node) ((PyListObject *)OF(node, Node_before))
 #define ARE_TWINS(a, b) (PySet_GET_SIZE(OF(a, Arc_twins)) && PySet_Contains(OF(a, Arc_twins), b))
 
 static int find_type(PyObject *graph, const char *name, PyTypeObject **type) {

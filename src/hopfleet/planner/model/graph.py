@@ -5,12 +5,12 @@ the links, and derived again when it changes. The keeper's identities are too ge
 paths from: interfaces share a node only where they share an identity and the links agree.
 """
 
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Iterable, Mapping
 from hashlib import blake2s
 from typing import TypeAlias
 
-from hopfleet.core.addresses import Address, share_a_link
+from hopfleet.core.addresses import Address, share_a_link, shared
 from hopfleet.core.job import Router
 
 # The hops between two interfaces: None where silent, or else an address that names no router.
@@ -39,7 +39,6 @@ class Node:
         "taken",
         "trees",
         "version",
-        "ways_in",
     )
 
     def __init__(self, identity: Address) -> None:
@@ -48,8 +47,7 @@ class Node:
         self.is_tentative = False  # its interfaces only have not differed so far
         self.is_egress = False  # one way out of a router that answers from there
         self.arcs: dict[tuple[Node, Between], Arc] = {}
-        self.before: set[Node] = set()
-        self.ways_in: list[Node] = []  # the same, for forecasts: a set is slow to go through
+        self.before: list[Node] = []  # each once; a set is large, and slow to go through
         self.version = 0  # of `arcs` and their twins
         self.price = 1.0  # of a reply
         self.search_price = 1.0  # of one that may show a link
@@ -64,6 +62,10 @@ class Node:
         if self._is_shared is None:
             self._is_shared = any(each.is_shared for each in self.interfaces)
         return self._is_shared
+
+    def is_sibling_of(self, other: "Node") -> bool:
+        """Whether some router leads to both."""
+        return not set(self.before).isdisjoint(other.before)
 
     @property
     def own_key(self) -> int:
@@ -159,7 +161,7 @@ class Graph:
         self.interfaces: dict[Address, Interface] = {}
         self.moves: list[Node] = []  # each node that has lost an interface, in order
         self._identities: dict[Address, Address] = {}
-        self._alike: defaultdict[Address, dict[Interface, None]] = defaultdict(dict)  # by identity
+        self._alike: dict[Address, list[Interface]] = {}  # by identity
         self._apart: set[Interface] = set()
         self._listed: dict[Address, Node] = {}
         for router in inventory:
@@ -168,10 +170,11 @@ class Graph:
     def interface(self, address: Address) -> Interface:
         found = self.interfaces.get(address)
         if found is None:
+            address = shared(address)
             identity = self._identities.get(address, address)
             node = self._listed.get(address) or Node(identity)
             found = self.interfaces[address] = Interface(address, identity, node)
-            self._alike[identity][found] = None
+            self._alike.setdefault(identity, []).append(found)
         return found
 
     def alike(self, interface: Interface) -> Iterable[Interface]:
@@ -209,9 +212,11 @@ class Graph:
             if address not in self._listed and (interface := self.interfaces.get(address))
         ]
         for interface in changed:
-            self._alike[interface.identity].pop(interface, None)
+            self._alike[interface.identity].remove(interface)
+            if not self._alike[interface.identity]:
+                del self._alike[interface.identity]
             interface.identity = identities[interface.address]
-            self._alike[interface.identity][interface] = None
+            self._alike.setdefault(interface.identity, []).append(interface)
         for node in dict.fromkeys(interface.node for interface in changed):
             if not (node.is_egress or self.is_leaf(node)):
                 [(identity, _)] = Counter(each.identity for each in node.interfaces).most_common(1)
@@ -239,7 +244,7 @@ class Graph:
     def part_before(self, far: Node) -> None:
         """`far` may hide its ingress, so leading to the same addresses of it makes no interfaces
         one router. Those that lead nowhere else stay together only as parallel links."""
-        for near in [k for k in far.ways_in if len(k.interfaces) > 1 and len(k.arcs) == 1]:
+        for near in [k for k in far.before if len(k.interfaces) > 1 and len(k.arcs) == 1]:
             ways: dict[Node | None, list[Interface]] = {}
             for each in near.interfaces:
                 ways.setdefault(each.before[0].near.node if each.before else None, []).append(each)
@@ -276,7 +281,7 @@ class Graph:
                     continue
                 if _common_successors(a, b) > 1:
                     self._merge(a, b).is_tentative = False
-                elif a.arcs.keys() == b.arcs.keys() and not a.before.isdisjoint(b.before):
+                elif a.arcs.keys() == b.arcs.keys() and a.is_sibling_of(b):
                     self._merge(a, b).is_tentative = True
 
     def _merge(self, a: Node, b: Node) -> Node:
@@ -307,6 +312,8 @@ class Graph:
                 arc.near.version += 1
         for link in links:
             self._file(link)
+        if not old.arcs:
+            old.arcs.clear()  # frees its table, since `moves` keeps the node
 
     def _file(self, link: Link) -> None:
         near, far = link.near.node, link.far.node
@@ -315,8 +322,7 @@ class Graph:
             arc = near.arcs[far, link.between] = Arc(near, far, link.between)
             near.version += 1
             if link.far is not self.end and near not in far.before:
-                far.before.add(near)
-                far.ways_in.append(near)
+                far.before.append(near)
         link.arc = arc
         far._is_shared = link.far._is_shared = None
         arc.links.append(link)

@@ -141,4 +141,4 @@ def _around(interface: Interface | None) -> list[Interface]:
     """Itself, and then one of each router that leads to its own."""
     if interface is None:
         return []
-    return [interface, *(k.interfaces[0] for k in interface.node.ways_in if k.interfaces)]
+    return [interface, *(k.interfaces[0] for k in interface.node.before if k.interfaces)]

@@ -50,7 +50,7 @@ def _ways_in(tree: Tree, addresses: int) -> list[tuple[Link, int]]:
         (arc.links[0], met)
         for near, arcs in tree.next.items()
         for arc in arcs
-        if len(arc.far.interfaces) >= addresses and near.ways_in and (met := viewers(arc.far))
+        if len(arc.far.interfaces) >= addresses and near.before and (met := viewers(arc.far))
     ]
 
 

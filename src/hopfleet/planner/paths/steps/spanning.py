@@ -3,11 +3,12 @@
 from collections.abc import Callable
 from contextlib import suppress
 from copy import copy
+from functools import cache
 
 from hopfleet.core.tasks import Future, Group, Turnstile, Work
 from hopfleet.planner import constants
 from hopfleet.planner.forecasting.precedents import Precedents
-from hopfleet.planner.model.tree import Tree
+from hopfleet.planner.model.tree import Place, Tree
 from hopfleet.planner.paths.tracing.proving import router_of
 from hopfleet.planner.paths.tracing.tracer import Stage, Tracer
 from hopfleet.planner.paths.tracing.walk import Walk
@@ -207,9 +208,15 @@ class Spanning:
         walk = Walk(self._tracer, tree, flow, "span")
         if await walk.run(start, 0, insist=insist, must_join=must_join) is None:
             return False
-        tree.ingresses[start] = [(flow.vantage, 0)]
+        tree.ingresses[start] = _at_start(flow.vantage)
         tree.revisions += 1
         return True
+
+
+@cache
+def _at_start(vantage: int) -> list[Place]:
+    """All trees share it, and none alters it."""
+    return [(vantage, 0)]
 
 
 def _fan_out(

@@ -12,7 +12,7 @@ from typing import NamedTuple, TypeAlias
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from hopfleet.core.addresses import Address, is_identity, share_a_link
+from hopfleet.core.addresses import Address, is_identity, share_a_link, shared
 from hopfleet.core.findings import RECHECK, Purpose
 from hopfleet.core.job import Router
 from hopfleet.core.probes import Result
@@ -187,7 +187,7 @@ class Proving:
         # Of listed and confirmed aliases, which the map too takes for one router.
         self._routers = {a: each.addresses[0] for each in inventory for a in each.addresses}
         self._ends = OrderedDict[tuple[object, ...], _End]()  # by flow, hop and address
-        self._into: dict[Address, dict[Pair, None]] = {}  # proven or tried, by far end
+        self._into: dict[Address, tuple[Pair, ...]] = {}  # proven or tried, by far end
         self.wavering_from: set[tuple[int, Address]] = set()  # with the vantage that saw it
         self._nearest: dict[Address, tuple[int, Address]] = {}  # the least gap before each, and who
         # A neighbour of each address that has lost replies to a flow that it also answered.
@@ -227,7 +227,7 @@ class Proving:
             return False
         running = self._prober.tasks.spawn(self._try(pair, flow, near_hop))
         self._running[pair] = running
-        self._into.setdefault(far, {})[pair] = None
+        self._note_way_in(pair)
         return await running
 
     async def prove_all(self, flow: Flow) -> None:
@@ -271,7 +271,8 @@ class Proving:
     def follow(self, rows: Sequence[Row]) -> None:
         """Take `links` rows that another shard or a predecessor has saved."""
         for near, far, gap, per_packet in rows:
-            (self._add_doubted if per_packet else self._add_proven)((near, far, gap))
+            add = self._add_doubted if per_packet else self._add_proven
+            add((shared(near), shared(far), gap))
 
     def resume(self, hops: pa.Table) -> None:
         """Count a predecessor's repeats, as the builder will. Each end is still asked once more,
@@ -293,7 +294,8 @@ class Proving:
     def follow_aliases(self, rows: Sequence[Row]) -> None:
         for address, _, alias in rows:
             if alias:
-                self._routers[address] = self._routers.setdefault(alias, alias)
+                alias = shared(alias)
+                self._routers[shared(address)] = self._routers.setdefault(alias, alias)
 
     def without_doubts(self, addresses: Iterable[Address]) -> "Proving":
         """One that shares its proofs, but not what an outage or a route change may have caused.
@@ -334,8 +336,8 @@ class Proving:
         if self.links.is_shortcut(near, far):
             return False
         own = {each for each in fars.get(near, ()) if not self._is_egress(each)}
-        shared = (own & fars[other] for other in self.links.nears.get(far, ()))
-        return any(len({*map(router, each)}) > 1 for each in shared)
+        common = (own & fars[other] for other in self.links.nears.get(far, ()))
+        return any(len({*map(router, each)}) > 1 for each in common)
 
     def _twins(self, pair: Pair) -> list[Pair]:
         """The same link, by other ways into its near router."""
@@ -616,13 +618,17 @@ class Proving:
         self.doubted.discard(pair)
         self.unheard.pop(pair, None)
         near, far, gap = pair
-        self._into.setdefault(far, {})[pair] = None
+        self._note_way_in(pair)
         if far not in self._nearest or gap < self._nearest[far][0]:
             self._nearest[far] = gap, near
         if not gap:
             self.links.add(near, far)
             for shortcut in self.links.shortcuts_past(near, far):
                 self._reopen((*shortcut, 0))
+
+    def _note_way_in(self, pair: Pair) -> None:
+        if pair not in (known := self._into.get(pair[1], ())):
+            self._into[pair[1]] = *known, pair
 
     def _reopen(self, pair: Pair) -> None:
         if sighting := self._light.pop(pair, None):

@@ -84,7 +84,7 @@ class Reading:
         unless the router is likely to be the last hop."""
         tree, goal = self._tree, self._tree.goal and self._tree.goal.node
         if at and not any(between for _, between in at.after):
-            is_sibling = goal and not at.after and not at.node.before.isdisjoint(goal.before)
+            is_sibling = goal and not at.after and at.node.is_sibling_of(goal)
             if is_sibling or (at in tree.destination.last_hops and (not goal or goal in tree.next)):
                 return constants.SHORT_LOOK
         is_answered = tree.ending is Ending.REACHED and goal not in tree.next

@@ -73,8 +73,9 @@ def _test(reading: Reading, arc: Arc, hop: int, way: list[tuple[int, Arc | int]]
 
 def _is_shown(tree: Tree, arc: Arc) -> bool:
     """A path shows no silence at its end, nor one that a branch avoids."""
-    ways = arc, *tree.next.get(arc.near, ())
-    return bool(arc.far.before) and all(None in each.between for each in ways)
+    if None not in arc.between or not arc.far.before:
+        return False
+    return all(None in each.between for each in tree.next.get(arc.near, ()))
 
 
 def _has_crossed(reading: Reading, arc: Arc, hop: int) -> bool:

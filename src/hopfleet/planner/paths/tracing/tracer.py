@@ -20,6 +20,7 @@ from hopfleet.planner.forecasting.stretches import Stretches
 from hopfleet.planner.last_hops.vantages import Vantages
 from hopfleet.planner.model.counts import Counts
 from hopfleet.planner.model.graph import Arc, Graph, Interface, Link, Node
+from hopfleet.planner.model.keys import Keys
 from hopfleet.planner.model.last_graph import LastGraph
 from hopfleet.planner.model.last_trees import last_tree
 from hopfleet.planner.model.router_credit import RouterCredit
@@ -67,7 +68,7 @@ class Tracer:
         self.forecast = Forecast(self.stretches)
         self.last_graph: LastGraph | None = None
         self.relinked: Future[None] = Future()  # most of its links have been proved anew
-        self.searched: set[int] = set()  # the keys of searches that are done, or under way here
+        self.searched = Keys()  # of searches that are done, or under way here
         # Inferred steps from each router that have been put to the test, and those that failed it.
         self.checked, self.refuted = Counter[Node](), Counter[Node]()
         self._stands_in: dict[Address | None, bool] = {}
