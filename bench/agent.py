@@ -1,6 +1,7 @@
 """What agents, relays and lessors cost, and how long a lease takes to come back as a result.
 
 python -m bench.agent [--agents 600] [--shards 14] [--rate 80] [--part-of N] [--receipts]
+    [--behind]
 
 Every process is real, but shards only lease at random, and gateways answer most probes after a
 random round trip. With `--part-of 600`, a few agents are held and beat as if they were 600.
@@ -81,7 +82,7 @@ def answer(gateway):
             gateway.sendto(*heapq.heappop(replies)[1:])
 
 
-async def serve_shard(home, address, job, rate, begin):
+async def serve_shard(home, address, job, rate, begin, is_behind):
     """Lease as a calendar would: within the tick that follows an agent's notice."""
     lease_issuer, server = (
         LeaseIssuer(job, 1, 1, monotonic()),
@@ -101,6 +102,7 @@ async def serve_shard(home, address, job, rate, begin):
     gathered_at = None
     while (now := monotonic()) < begin + MEASURE_S + 1:
         outcomes[-1] += len(lease_issuer.expire(now)) * (now > begin)
+        lease_issuer.note_pace(2 * (now - ticked_at), is_behind)  # settles in the warm-up
         if len(lease_issuer.alive) == len(job.vantages):
             gathered_at = gathered_at or now
             count = int(rate * min(now - ticked_at, 2 * TICK_S) + random.random())
@@ -158,7 +160,9 @@ def start(options, home):
     relays, shards = places[:RELAYS], tuple(places[RELAYS:])
     rate, begin = options.rate * options.agents / options.shards, monotonic() + WARM_UP_S
     work = {
-        "shards": [partial(serve_shard, home, each, job, rate, begin) for each in shards],
+        "shards": [
+            partial(serve_shard, home, at, job, rate, begin, options.behind) for at in shards
+        ],
         "relays": [partial(serve_relay, home, each, shards) for each in relays],
         "agents": [partial(serve_agent, home, each, relays, options.receipts) for each in vantages],
     }
@@ -208,6 +212,7 @@ def main():
     parser.add_argument("--rate", type=float, default=80, help="each agent's probes a second")
     parser.add_argument("--part-of", type=int, help="the fleet whose message rates apply")
     parser.add_argument("--receipts", action="store_true")
+    parser.add_argument("--behind", action="store_true", help="shards say that they lack CPU")
     time_pieces()
     with tempfile.TemporaryDirectory() as home:
         measure(parser.parse_args(), Path(home))
