@@ -11,6 +11,7 @@ from hopfleet.control.role_lease import ERA_KEY, claim, holder_key, wait_for_vac
 from hopfleet.coordinator.machines import FIRST_REST_S, Machine, Speedometer, shares
 from hopfleet.coordinator.proxy import ProxiedStore, mount_proxy
 from hopfleet.coordinator.replicas.placement import REPLICAS, Host, misplaced, preferences
+from hopfleet.coordinator.replicas.steadiness import FIRST_TRIAL_S, FORGIVEN_S, Steadiness
 from hopfleet.coordinator.state import KEEPER, KEEPERS, LEADER, STATE_KEY, Duty
 from hopfleet.net import Client, Denied, Role, Server
 from hopfleet.store.marks import JOB, MAP, Log, Marks, Segment, Term
@@ -38,7 +39,10 @@ def test_late_in_its_work_a_shard_moves_only_off_a_slow_machine():
     assert misplaced(hosted, [HOME, Host("x", 4, speed=0.3)], late) == ["shard-0"]
 
 
-@given(st.lists(st.tuples(st.integers(1, 16), st.sampled_from([1, 1, 0.5, 0.1]))), st.randoms())
+SPEEDS, MACHINES = st.sampled_from([1, 1, 0.5, 0.1]), st.sampled_from(["", "", "m", "n"])
+
+
+@given(st.lists(st.tuples(st.integers(1, 16), SPEEDS, MACHINES, st.booleans())), st.randoms())
 def test_moves_end_and_none_returns_a_role_to_where_it_was(machines, random):
     hosts = [HOME, *(Host(f"w{n}", *each) for n, each in enumerate(machines))]
     hosted = {role: random.choice(hosts).name for role in Duty(1, 12).roles}
@@ -55,6 +59,52 @@ def test_the_two_keepers_are_never_on_one_worker():
     hosted = dealt(5, hosts := [HOME, Host("x", 64)])
     assert {hosted[role] for role in KEEPERS} == {"x", REPLICAS}
     assert not misplaced(hosted, hosts, dict.fromkeys(hosted, 0.0))
+
+
+def test_nor_on_two_workers_of_one_machine():
+    hosts = [HOME, Host("x", 16, machine="big"), Host("y", 16, machine="big"), Host("z", 2)]
+    hosted = dealt(8, hosts)
+    assert {hosted[role] for role in KEEPERS} == {"x", "z"}
+    assert not misplaced(hosted, hosts, dict.fromkeys(hosted, 0.0))
+
+
+@pytest.mark.parametrize("workers", [1, 2])
+def test_one_machine_does_not_get_all_of_a_large_rounds_shards(workers):
+    hosts = [Host(REPLICAS, 6), *(Host(f"w{n}", 64, machine="big") for n in range(workers))]
+    hosted = dealt(12, hosts)
+    assert sum(at == REPLICAS for role, at in hosted.items() if role not in KEEPERS) == 3
+    assert not misplaced(hosted, hosts, dict.fromkeys(hosted, 0.0))
+
+
+def test_but_no_shard_gives_up_a_core_for_that():
+    hosted = dealt(12, [Host(REPLICAS, 2), Host("x", 64)])
+    assert {at for role, at in hosted.items() if role not in KEEPERS} == {"x"}
+
+
+def test_an_unsteady_worker_keeps_its_roles_and_gets_no_more():
+    hosts = [Host(REPLICAS, 1), Host("x", 8, is_open=False)]
+    hosted = {"shard-0": "x", "shard-1": REPLICAS, "shard-2": REPLICAS}
+    assert not misplaced(hosted, hosts, dict.fromkeys(hosted, 0.0))
+    assert preferences(["shard-0"], hosted, hosts) == {"shard-0": [REPLICAS]}
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_worker_that_fails_every_minute_is_soon_given_no_work_until_that_ends(restarts):
+    steadiness, takeovers, has_work = Steadiness(), 0, False
+    for now in range(3600):
+        is_failing = now % 60 >= (59 if restarts else 55)
+        takeovers += is_failing and has_work
+        has_work = steadiness.is_steady(now) and not is_failing
+        steadiness.look(restarts or not is_failing, (now + 1) // 60 * restarts, has_work, now)
+    assert 3 <= takeovers <= 5
+    assert steadiness.is_steady(3600 + 4 * FIRST_TRIAL_S)
+
+
+def test_rare_failures_and_single_missed_answers_are_not_held_against_a_worker():
+    steadiness = Steadiness()
+    for now in range(int(10 * FORGIVEN_S)):
+        steadiness.look(now % 7 > 0 and now % (FORGIVEN_S + 60) > 5, 0, True, now)
+        assert steadiness.is_steady(now)
 
 
 def test_workers_on_one_machine_offer_its_cores_and_memory_once():

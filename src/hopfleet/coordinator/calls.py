@@ -72,6 +72,7 @@ class WorkerReport(msgspec.Struct, kw_only=True):
     trouble: str | None = None  # why it takes no work
     memories: set[Memory] = set()  # of the agents on its relay
     is_down: bool = False  # a replica says so of its last report
+    run: int = 0  # tells its process from earlier ones
 
     @property
     def is_fit(self) -> bool:

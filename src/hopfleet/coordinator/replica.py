@@ -162,6 +162,7 @@ class _Replica:
                         self._keep_roster(),
                         self._use_up_founding(),
                         self._fitness.run(),
+                        self._crew.watch(),
                         self._watch_own_member(),
                         self._children.watch(),
                         self._stand_for_leader(),

@@ -4,6 +4,7 @@ and is a relay."""
 import asyncio
 import logging
 import math
+import secrets
 from collections.abc import Callable
 from contextlib import closing, suppress
 from typing import NamedTuple, NoReturn
@@ -64,6 +65,7 @@ class _Worker:
         self._trouble: str | None = None
         self._relay = Relay(me.name, self._network, self._directory)
         self._briefing, self._briefed_at = calls.Briefing("", None), -math.inf
+        self._run = secrets.randbits(63)
         self._roles: dict[str, _Started] = {}
         self._speedometer = Speedometer(self._machine, children.pids)
 
@@ -116,6 +118,7 @@ class _Worker:
             speed=self._speedometer.speed,
             trouble=self._trouble or self._children.failing,
             memories=self._relay.memories(),
+            run=self._run,
         )
 
     def _count_with(self, briefing: calls.Briefing) -> None:

@@ -191,7 +191,7 @@ class _Role:
 
     def _leave(self, round: int, _: Peer) -> None:
         self.check_round(round)
-        asyncio.get_running_loop().call_soon(stop, "another machine has more room")
+        asyncio.get_running_loop().call_soon(stop, "another machine suits it better")
 
     async def _load_job(self) -> Job:
         job = await saved_job(self.store, self.duty.round % STANDBY)

@@ -19,6 +19,7 @@ from hopfleet.control.role_lease import TERM_S, Vacancy
 from hopfleet.coordinator import calls
 from hopfleet.coordinator.machines import this_machine
 from hopfleet.coordinator.replicas.placement import EARLY, REPLICAS, Host, misplaced, preferences
+from hopfleet.coordinator.replicas.steadiness import Steadiness
 from hopfleet.coordinator.state import KEEPER, KEEPERS, Duty, shard_role
 from hopfleet.coordinator.view import View
 from hopfleet.core.directory import Directory
@@ -34,6 +35,7 @@ MAX_WORKERS = 256
 CORES_PER_RELAY = 16  # of the workers. Each further relay splits every shard's messages again
 REPLICA_SHARE = 0.5  # of their cores; the rest is for the stores, the relays and the builder
 SETTLE_S = 2 * TERM_S  # from a role's move until its next, and doubled each time
+UNSTEADY = "it keeps failing, and gets no more work until it has been steady for a while"
 
 log = logging.getLogger(__name__)
 
@@ -43,9 +45,14 @@ class _Worker:
     joining: calls.Joining
     client: Client
     called_at: float
+    steadiness: Steadiness
     report: calls.WorkerReport | None = None
     answered_at: float = -math.inf
     following: asyncio.Task[None] | None = None
+
+
+def _machine_at(address: str) -> str:
+    return split_address(address)[0]
 
 
 def relays_among(crew: Sequence[calls.WorkerReport]) -> tuple[str, ...]:
@@ -64,7 +71,8 @@ class Crew:
         self._clock = asyncio.get_running_loop().time
         self._machine = this_machine()
         room = REPLICA_SHARE * self._machine.room * len(view.config.replicas)
-        self._replicas = Host(REPLICAS, room)
+        machine, *others = map(_machine_at, view.config.addresses)
+        self._replicas = Host(REPLICAS, room, machine="" if {*others} - {machine} else machine)
 
     def mount(self, server: Server) -> None:
         server.handle(calls.JOIN, self._hear)
@@ -73,13 +81,33 @@ class Crew:
     def reports(self) -> list[calls.WorkerReport]:
         """The last of each, by name."""
         return [
+            each if self._is_steady(each) else replace(each, trouble=each.trouble or UNSTEADY)
+            for each in self._last_reports()
+        ]
+
+    async def watch(self) -> NoReturn:
+        """A replica that is cut off itself blames no worker."""
+        while True:
+            await asyncio.sleep(CALL_S)
+            if self._view.fresh:
+                duty = self._view.duty
+                busy = set(self._last_hosts(duty).values() if duty else ())
+                for each in self._last_reports():
+                    steadiness = self._workers[each.name].steadiness
+                    steadiness.look(each.is_fit, each.run, each.name in busy, self._clock())
+
+    def _is_steady(self, report: calls.WorkerReport) -> bool:
+        return self._workers[report.name].steadiness.is_steady(self._clock())
+
+    def _last_reports(self) -> list[calls.WorkerReport]:
+        return [
             replace(each.report, is_down=not self._answers(each))
             for _, each in sorted(self._workers.items())
             if each.report and self._clock() < each.called_at + FORGET_S
         ]
 
     def has_host(self, host: str) -> bool:
-        return any(split_address(w.joining.address)[0] == host for w in self._workers.values())
+        return any(_machine_at(w.joining.address) == host for w in self._workers.values())
 
     def memories(self) -> set[Memory]:
         return {memory for each in self._fit() for memory in each.memories}
@@ -97,11 +125,11 @@ class Crew:
         """Have a worker start the role, unless it is better off on a replica."""
         hosted, last = self._hosted(duty), self._last_hosts(duty)
         hosts, failed = self._hosts(), last.get(vacancy.role)
-        is_alone = failed in {host.name for host in hosts}  # or the rest of its machine's follow
+        is_alone = failed in {h.name for h in hosts if h.is_open}  # or its machine's others follow
         vacant = [r for r in duty.roles if last.get(r) == failed and not is_alone]
         vacant = vacant or [vacancy.role]
-        staying = {role: host for role, host in hosted.items() if role not in vacant}
-        for name in preferences(vacant, staying, hosts)[vacancy.role]:
+        known = {role: hosted.get(role) for role in duty.roles}
+        for name in preferences(vacant, known, hosts)[vacancy.role]:
             if name == REPLICAS:
                 break
             # It arrives later than it leaves, so the worker's wait is no shorter than ours.
@@ -124,7 +152,7 @@ class Crew:
             hosts = self._hosts()
             if not {host.name for host in hosts}.issuperset(hosted.values()):
                 continue  # first see where a lost worker's roles go
-            for role in misplaced(hosted, hosts, self._progress(duty)):
+            for role in self._exposed_spare(hosts) + misplaced(hosted, hosts, self._progress(duty)):
                 if self._clock() >= settled_at.get(role, -math.inf):
                     settled_at[role] = self._clock() + SETTLE_S * 2 ** moves[role]
                     moves[role] += 1
@@ -133,10 +161,21 @@ class Crew:
 
     async def _move(self, role: str, duty: Duty) -> None:
         view, until = self._view, self._clock() + SETTLE_S
-        log.info("%s leaves %s for a machine with more room", role, view.seats[role].replica)
+        log.info("%s leaves %s for a better machine", role, view.seats[role].replica)
         await view.ask((seat := view.seats[role]).address, calls.LEAVE, duty.round, TERM_S)
         while view.seats.get(role) == seat and self._clock() < until:
             await asyncio.sleep(GLANCE_S)
+
+    def _exposed_spare(self, hosts: Sequence[Host]) -> list[str]:
+        """The keeper that stands by, if it would fail with the one in office and need not."""
+        seats = self._view.seats
+        if not (office := seats.get(KEEPER)) or office not in map(seats.get, KEEPERS):
+            return []
+        machine = _machine_at(office.address)
+        machines = {host.machine for host in hosts if host.is_open}
+        spares = (role for role in KEEPERS if seats.get(role, office) != office)
+        beside = [role for role in spares if _machine_at(seats[role].address) == machine]
+        return beside if machines - {machine} else []
 
     def _progress(self, duty: Duty) -> dict[str, float]:
         """All probing waits for a new keeper, so in a round it moves only off a slow machine."""
@@ -156,10 +195,14 @@ class Crew:
         return {r: REPLICAS if at in replicas else at for r, at in self._last_hosts(duty).items()}
 
     def _hosts(self) -> list[Host]:
-        return [self._replicas, *(Host(w.name, w.machine.room, w.speed) for w in self._fit())]
+        workers = (
+            Host(w.name, w.machine.room, w.speed, _machine_at(w.address), self._is_steady(w))
+            for w in self._fit()
+        )
+        return [self._replicas, *workers]
 
     def _fit(self) -> list[calls.WorkerReport]:
-        return [each for each in self.reports() if each.is_fit]
+        return [each for each in self._last_reports() if each.is_fit]
 
     def _answers(self, worker: _Worker) -> bool:
         return self._clock() < worker.answered_at + SILENT_S
@@ -175,7 +218,8 @@ class Crew:
             if not worker and len(self._workers) >= MAX_WORKERS:
                 raise Refused(f"the fleet has {MAX_WORKERS} workers already")
             client = Client(self._view.network, joining.address)
-            worker = self._workers[name] = _Worker(joining, client, now)
+            steadiness = worker.steadiness if worker else Steadiness()
+            worker = self._workers[name] = _Worker(joining, client, now, steadiness)
             log.info("worker %s has joined from %s", name, joining.address)
         worker.called_at = now
         if worker.following is None or worker.following.done():

@@ -1,59 +1,89 @@
 """Which machine should run each role.
 
-A role wants a core. It goes where it would run fastest; then to a worker before the replicas, which
+A keeper shuns the other keeper's machine. Otherwise a role goes where it would run fastest; then
+where one machine's loss leaves other shards probing; then to a worker before the replicas, which
 have the stores to keep; then to the emptiest.
 """
 
 from collections import Counter
 from collections.abc import Mapping, Sequence
-from typing import NamedTuple, TypeAlias
+from typing import NamedTuple
 
-from hopfleet.coordinator.state import KEEPER, twin_of
+from hopfleet.coordinator.state import KEEPER, PAIRED_FROM, twin_of
 
 REPLICAS = ""  # as one host: `succession` deals its roles out among them
 WORTHWHILE = 1.5  # times as fast
 EARLY = 0.5  # of a shard's work. Later, what a move undoes is not worth an evener load
-
-
-Rank: TypeAlias = tuple[float, bool, float]
+MOST_ON_ONE = 0.75  # of a large round's shards, whose successors are slow to start
 
 
 class Host(NamedTuple):
     name: str
     room: float  # in cores
     speed: float = 1.0  # below 1 if something other than the fleet holds its processes up
+    machine: str = ""  # the same for hosts that fail together
+    is_open: bool = True  # to further roles
+
+    def fails_with(self, other: "Host | None") -> bool:
+        """Replicas on several machines fail with nothing."""
+        mine = self.machine or self.name
+        return bool(mine and other and mine == (other.machine or other.name))
+
+
+class _Rank(NamedTuple):
+    """The less, the better."""
+
+    slowdown: float
+    is_crowded: bool
+    is_replicas: bool
+    fill: float
+
+
+class _Choice(NamedTuple):
+    is_twins_worker: bool
+    is_twins_machine: bool
+    rank: _Rank
+    name: str
+
+
+def _is_keeper(role: str) -> bool:
+    return role.startswith(KEEPER)
 
 
 def _weight(role: str) -> int:
-    return 2 if role.startswith(KEEPER) else 1  # with its helper
+    return 2 if _is_keeper(role) else 1  # with its helper
 
 
-def _loads(hosted: Mapping[str, str]) -> Counter[str]:
-    return Counter(host for role, host in hosted.items() for _ in range(_weight(role)))
+def _choices(role: str, hosted: Mapping[str, str | None], hosts: Sequence[Host]) -> list[_Choice]:
+    """The best first. `hosted` has all of the round's roles."""
+    by_name = {host.name: host for host in hosts}
+    others = {r: by_name[at] for r, at in hosted.items() if r != role and at in by_name}
+    loads = Counter(host for other, host in others.items() for _ in range(_weight(other)))
+    shards = Counter(host for other, host in others.items() if not _is_keeper(other))
+    count, twin = sum(not _is_keeper(each) for each in hosted), others.get(twin_of(role))
+    is_spread = count >= PAIRED_FROM and not _is_keeper(role)
 
+    def choice(host: Host) -> _Choice:
+        fill = (loads[host] + _weight(role)) / host.room
+        together = 1 + sum(n for other, n in shards.items() if host.fails_with(other))
+        is_crowded = is_spread and together > MOST_ON_ONE * count
+        rank = _Rank(max(1.0, fill) / host.speed, is_crowded, host.name == REPLICAS, fill)
+        return _Choice(
+            host == twin and not rank.is_replicas, host.fails_with(twin), rank, host.name
+        )
 
-def _rank(host: Host, load: int) -> Rank:
-    """The less, the better. The first is by how much its roles are slowed down."""
-    return max(1.0, load / host.room) / host.speed, host.name == REPLICAS, load / host.room
-
-
-def _choices(
-    role: str, hosted: Mapping[str, str], hosts: Sequence[Host]
-) -> list[tuple[bool, Rank, str]]:
-    loads, shunned = _loads(hosted), hosted.get(twin_of(role)) or None
-    return sorted(
-        (h.name == shunned, _rank(h, loads[h.name] + _weight(role)), h.name) for h in hosts
-    )
+    return sorted(choice(host) for host in hosts if host.is_open or host.name == hosted[role])
 
 
 def preferences(
-    vacant: Sequence[str], hosted: Mapping[str, str], hosts: Sequence[Host]
+    vacant: Sequence[str], hosted: Mapping[str, str | None], hosts: Sequence[Host]
 ) -> dict[str, list[str]]:
     """For each vacant role, the hosts to try. `hosted` says where the other roles are."""
-    hosted, orders = dict(hosted), {}
+    planned = {**hosted, **dict.fromkeys(vacant)}
+    orders = {}
     for role in sorted(vacant, key=_weight, reverse=True):
-        orders[role] = [name for *_, name in _choices(role, hosted, hosts)]
-        hosted[role] = orders[role][0]
+        orders[role] = [each.name for each in _choices(role, planned, hosts)]
+        planned[role] = orders[role][0]
     return orders
 
 
@@ -61,14 +91,13 @@ def misplaced(
     hosted: Mapping[str, str], hosts: Sequence[Host], progress: Mapping[str, float]
 ) -> list[str]:
     """Of the roles in `progress`, those that would gain by starting again. The worst come first."""
-    loads, by_name, found = _loads(hosted), {host.name: host for host in hosts}, []
+    found = []
     for role, done in progress.items():
-        if done >= 1 or (here := by_name.get(hosted.get(role, "?"))) is None:
+        if done >= 1 or role not in hosted:
             continue
-        now = _rank(here, loads[here.name])
-        shunned = here.name, hosted.get(twin_of(role)) or None
-        others = (_rank(h, loads[h.name] + _weight(role)) for h in hosts if h.name not in shunned)
-        best = min(others, default=now)
-        if WORTHWHILE * best[0] <= now[0] or (best < now and done < EARLY):
+        ranks = {each.name: each.rank for each in _choices(role, hosted, hosts)}
+        best = next(iter(ranks.values()))
+        now = ranks.get(hosted[role], best)
+        if WORTHWHILE * best.slowdown <= now.slowdown or (best < now and done < EARLY):
             found.append((now, -done, role))
     return [role for *_, role in sorted(found, reverse=True)]
