@@ -203,11 +203,12 @@ class StoreServer:
         ):  # then its vote is void, but others need its list to catch up
             await disk.remember(Marks() if is_wary else marks)
             is_durable = True
+        # An earlier restore of the same backup would take the new names for its own.
+        nameless = replace(disk.marks, names=frozenset(), is_named=False, founded=0)
         return Holdings(
             serving=self.serving and is_durable and not is_wary,
             incarnations=disk.marks.incarnations,
-            # An earlier restore of the same backup would take the new names for its own.
-            marks=replace(disk.marks, names=frozenset(), founded=0) if is_wary else disk.marks,
+            marks=nameless if is_wary else disk.marks,
             # Copied, since later records would belong with later marks.
             segments={name: Held(held.end, set(held.missing)) for name, held in disk.held.items()},
             bundles={each for each in disk.shelf.bundles() if each.kind != DRAFT},
