@@ -11,6 +11,12 @@ pace and their audits. Every machine prints its processes' peak memory after eac
 after the last. Then end it with SIGTERM. A replica's or a worker's command may be run again.
 Each machine leaves a `timeline.jsonl` in DIR, for `bench.timeline`.
 
+Any machine but the emulators' and the agents' may fail, and any but the emulators' may be cut off.
+The first emulator's prints each standstill: a time in which no probe came from anybody. With
+`prepare --receipts`, the agents' machines check that the first map lacks no confirmed result.
+For three times `meridian`, prepare `--size continent --set prefixes=6000000 --rounds 1`.
+On one machine, use the hosts 127.0.0.1, 127.0.0.2 and so on.
+
 With `prepare --monitor` the fleet also monitors, and the last round's emulators go on running. The
 first of their machines then prints the command that fails links and scores the events.
 """
@@ -27,7 +33,10 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
+from functools import partial
 from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import TypeVar
 
 import msgspec
 import psutil
@@ -62,6 +71,10 @@ API_PORT, WORKER_PORT, EMULATOR_PORT = 90, 100, 180  # from --port, with up to M
 MOST_SHARDS = 75
 EVERYWHERE = "0.0.0.0"
 GLANCE_S, LINE_S = 2.0, 10.0
+STANDSTILL_S = 2.0
+RECEIPT_BYTES = 2 << 30  # that are checked at once
+
+T = TypeVar("T")
 
 _forks = multiprocessing.get_context("fork")
 
@@ -134,6 +147,31 @@ def _replica_table(table: dict) -> str:
     return f"[[replica]]\n{_toml(table)}"
 
 
+class Standstills:
+    """As one emulator sees them. It is asked about its routers, whoever gets their probes."""
+
+    def __init__(self) -> None:
+        self._longest_s = _forks.RawValue("d")
+
+    @property
+    def longest_s(self) -> float:
+        return self._longest_s.value
+
+    def watching(self, receive: Callable[[], list]) -> Callable[[], list]:
+        self._heard_at = self._longest_s.value = 0.0
+
+        def watched() -> list:
+            if packets := receive():
+                now = time.time()
+                gap_s, self._heard_at = now - (self._heard_at or now), now
+                self._longest_s.value = max(self.longest_s, gap_s)
+                if gap_s > STANDSTILL_S:
+                    print(f"no probe for {gap_s:.1f} s, until {time.strftime('%T')}", flush=True)
+            return packets
+
+        return watched
+
+
 class Machine:
     def __init__(self, folder: Path, place: int, data: Path, stack: ExitStack) -> None:
         self.kit = kit = msgspec.json.decode((folder / "kit.json").read_bytes(), type=Kit)
@@ -145,6 +183,7 @@ class Machine:
         self.emulator, self.emulators = Hosts(kit.gateways()), list[int]()
         self.peaks: dict[tuple[str, str, int], tuple[int, float]] = {}  # bytes, and CPU seconds
         self.unaudited: list[tuple[int, float, list[RouterLoad]]] = []
+        self.standstills = Standstills()
         asker = "replica-0" if self.host == kit.hosts("replica")[0] else None
         self.recorder = Recorder(data / "timeline.jsonl", self.host, self.config, asker)
         if not is_loopback(self.host):
@@ -215,6 +254,8 @@ class Machine:
             address, port = resolve(gateway)
             sockets = Sockets((address if is_loopback(self.host) else EVERYWHERE, port))
             sockets.endpoint = address, port
+            if gateway == self.emulator.gateways[0]:
+                sockets.receive = self.standstills.watching(sockets.receive)
             peers = [resolve(each) for each in self.emulator.gateways]
             serve(Host(Network.load(network), sockets, peers), sockets, threading.Event())
 
@@ -236,8 +277,9 @@ class Machine:
             loads |= _show(status)
             time.sleep(LINE_S if status.round and status.round.progress < 1 else GLANCE_S)
         round_s, counters = time.monotonic() - began, self.emulator.counters()
-        operator.ask(calls.COMMAND, calls.Command.PAUSE)
         counters.save(self.data / f"counters-{number}.npz")
+        print(f"the longest standstill lasted {self.standstills.longest_s:.1f} s", flush=True)
+        _insist(partial(operator.ask, calls.COMMAND, calls.Command.PAUSE))
         self.map(number)
         self.unaudited.append((number, round_s, [*loads.values()]))
 
@@ -271,7 +313,7 @@ class Machine:
 
     def map(self, number: int) -> Path:
         if not (out := self.data / f"map-{number}").exists():
-            self.client.download(out, number)
+            _insist(partial(self.client.download, out, number))
         return out
 
     def until(self, holds: Callable[[FleetStatus], object]) -> FleetStatus:
@@ -311,12 +353,33 @@ class Machine:
             print(f"  {name:36}{peak / 1e6:8,.0f}{cpu_s:9,.0f}")
         self.peaks.clear()
         if self.kit.receipts and "agents" in self.roles and number == 1:
-            (kept := self.data / "receipts-1").mkdir()
-            for path in (self.data / "receipts").iterdir():
-                shutil.copy(path, kept)
-            checked, lost = saved_results_are_published(Evidence(None, kept, self.map(1), None, ()))
-            print(f"{len(lost):,} of {checked:,} results that were confirmed are not in map 1")
+            self.check_receipts()
         sys.stdout.flush()
+
+    def check_receipts(self) -> None:
+        """Those so far, a few vantages at a time: a large round's do not fit in memory."""
+        sizes = {path: path.stat().st_size for path in (self.data / "receipts").iterdir()}
+        paths, checked, lost = sorted(sizes), 0, 0
+        parts = 1 + sum(sizes.values()) // RECEIPT_BYTES
+        for part in range(parts):
+            with TemporaryDirectory(dir=self.data) as folder:
+                for path in paths[part::parts]:
+                    with path.open("rb") as file:  # the next round may be adding to it
+                        Path(folder, path.name).write_bytes(file.read(sizes[path]))
+                evidence = Evidence(None, Path(folder), self.map(1), None, ())
+                count, breaches = saved_results_are_published(evidence)
+            checked, lost = checked + count, lost + len(breaches)
+        print(f"{lost:,} of {checked:,} results that were confirmed are not in map 1")
+
+
+def _insist(call: Callable[[], T]) -> T:
+    """A replica may fail just then, and the round's figures must not go with it."""
+    while True:
+        try:
+            return call()
+        except HopfleetError as error:
+            print(f"{error}; trying again", flush=True)
+            time.sleep(LINE_S)
 
 
 def _show(status: FleetStatus) -> dict[str, RouterLoad]:
@@ -324,9 +387,11 @@ def _show(status: FleetStatus) -> dict[str, RouterLoad]:
         return {}
     hosts = (each for each in (*status.replicas, *status.workers) if each.shards)
     print(
+        time.strftime("%T"),
         f"{status.time - round.started:5.0f} s {round.progress:4.0%} {round.probes:12,} probes",
         f"{round.probes_per_s:8,.0f} a second {sum(a.alive for a in status.agents):5} agents ",
         *(f"{each.name}:{len(each.shards)}" for each in hosts),
+        *(f"keeper:{each.name}" for each in status.workers if each.keeper),
         status.problem or round.remark or round.phase,
         flush=True,
     )

@@ -141,7 +141,11 @@ def main() -> None:
     )
     parser.add_argument("files", nargs="+", type=Path)
     files = parser.parse_args().files
-    report([json.loads(line) for file in files for line in file.read_text().splitlines()])
+    lines = []
+    for line in (line for file in files for line in file.read_bytes().splitlines()):
+        with suppress(ValueError):  # its machine lost power
+            lines.append(json.loads(line))
+    report(lines)
 
 
 if __name__ == "__main__":

@@ -94,6 +94,7 @@ def saved_results_are_published(evidence: Evidence) -> Finding:
         columns = ", ".join(_RECEIPT.names)
         lost = database.sql(
             f"SELECT {columns} FROM receipts EXCEPT ALL SELECT {columns} FROM hops"
+            " WHERE vantage IN (SELECT vantage FROM receipts)"  # spares memory on a large map
         ).fetchall()
     return len(receipts), [f"saved, but not in the map: {row}" for row in lost]
 
