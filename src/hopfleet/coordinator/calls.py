@@ -189,6 +189,7 @@ FOR_OPERATORS = (
 
 # Shards and the keeper. The number is the round that the caller means.
 LEAVE = Method("role.leave", int, type(None))
+IS_READY = Method("is_ready", int, bool)  # for that round. A role listens only once it is
 BOOK = Method("keeper.book", RoundBooking, Slots, callers=PLANNERS, max_bytes=MAX_NEWS_BYTES)
 CONSULT = Method("keeper.consult", Consultation, Advice, callers=PLANNERS, max_bytes=MAX_NEWS_BYTES)
 DONE = Method("shard.done", int, bool)

@@ -153,6 +153,7 @@ class _Role:
         loops = await self.start(await last_map(self.store, model, self.held, is_cached=is_cached))
         gc.freeze()
         self.server.handle(calls.LEAVE, self._leave)
+        self.server.handle(calls.IS_READY, lambda round, _: round == self.duty.round)
         await self.server.listen(address)
         log.info(
             "ready in epoch %d after %.1f s",

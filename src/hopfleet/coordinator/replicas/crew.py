@@ -20,7 +20,7 @@ from hopfleet.coordinator import calls
 from hopfleet.coordinator.machines import this_machine
 from hopfleet.coordinator.replicas.placement import EARLY, REPLICAS, Host, misplaced, preferences
 from hopfleet.coordinator.replicas.steadiness import Steadiness
-from hopfleet.coordinator.state import KEEPER, KEEPERS, Duty, shard_role
+from hopfleet.coordinator.state import KEEPER, KEEPERS, Duty, shard_role, twin_of
 from hopfleet.coordinator.view import View
 from hopfleet.core.directory import Directory
 from hopfleet.core.history import Memory
@@ -153,11 +153,18 @@ class Crew:
             if not {host.name for host in hosts}.issuperset(hosted.values()):
                 continue  # first see where a lost worker's roles go
             for role in self._exposed_spare(hosts) + misplaced(hosted, hosts, self._progress(duty)):
-                if self._clock() >= settled_at.get(role, -math.inf):
+                has_settled = self._clock() >= settled_at.get(role, -math.inf)
+                if has_settled and await self._may_go(role, duty):
                     settled_at[role] = self._clock() + SETTLE_S * 2 ** moves[role]
                     moves[role] += 1
                     await self._move(role, duty)
                     break
+
+    async def _may_go(self, role: str, duty: Duty) -> bool:
+        """A keeper waits until the other could take over, or all probing would stop meanwhile."""
+        if (twin := self._view.seats.get(twin_of(role))) is None:
+            return True
+        return bool(await self._view.ask(twin.address, calls.IS_READY, duty.round))
 
     async def _move(self, role: str, duty: Duty) -> None:
         view, until = self._view, self._clock() + SETTLE_S
