@@ -25,6 +25,7 @@ from hopfleet.coordinator.detours import Route
 from hopfleet.coordinator.hosting.lease_renewal import LeaseRenewal, stop
 from hopfleet.coordinator.hosting.monitoring import monitor
 from hopfleet.coordinator.inputs import side_jobs
+from hopfleet.coordinator.hosting.turns import Turns
 from hopfleet.coordinator.processes import Died, ForkServer, Helper
 from hopfleet.coordinator.rounds.chores import last_map, saved_job
 from hopfleet.coordinator.rounds.reporting import FleetSink
@@ -278,7 +279,8 @@ class _KeeperRole(_Role):
 
     async def _serve(self) -> None:
         self.server.handle(calls.BOOK, self._book)
-        self.server.handle(calls.CONSULT, self._advise)
+        turns = Turns()
+        self.server.handle(calls.CONSULT, lambda post, _: turns.take(partial(self._advise, post)))
         self.server.handle(calls.SHARD_IDENTITIES, self._identities)
         await self._resolve()
 
@@ -288,7 +290,7 @@ class _KeeperRole(_Role):
         with self.updating():
             return self.planner.book(post.booking, monotonic(), until)
 
-    def _advise(self, post: calls.Consultation, _: Peer) -> Advice:
+    def _advise(self, post: calls.Consultation) -> Advice:
         self.check_round(post.round)
         with self.updating():
             return self.planner.exchange(post.report, monotonic())
