@@ -136,6 +136,8 @@ Each entry gives a problem, the options that were tried, and their figures at th
 - [Credentials for readers](fleet/readers-credentials.md)
 - [Machines that only plan](fleet/workers.md)
 - [A second keeper](fleet/second-keeper.md)
+- [Losing a machine](fleet/losing-a-machine.md)
+- [What a replica's disk must hold](fleet/disks.md)
 - [Upkeep without a stop](fleet/upkeep-without-a-stop.md)
 - [Rejected ideas](rejected/fleet.md)
 

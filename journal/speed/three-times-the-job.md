@@ -30,3 +30,15 @@ The machines lost up to 59% of their CPU time to other tenants, so late agents m
 2. Not run.
 
 The step that should have come first, from 2M to 6M prefixes on one machine, was skipped for want of memory.
+
+## What the lab needs at 6M
+
+`continent` with `prefixes=6000000`, seed 7, one run each on a busy machine:
+
+| | CPU seconds | GB |
+|---|--:|--:|
+| making the network and its inputs, which are 590 MB on disk | 34 | 1.0 |
+| reading the job, and building a map without results | 16 | 2.2 |
+| auditing that map, with all of the network's truth | 76 | 1.5 |
+
+One emulator process answered 20,000 probes a second with 0.7 cores. The audit of a map with results was not run. By scaling, a replica needs some 25 GB of disk for one round.

@@ -50,3 +50,22 @@ That is less than the bench gains. A guess: holds shrink when messages queue les
 
 Agents still take about 4 cores for as long as a large round lasts, which is 180 core-minutes in 45 minutes. Halving that needs longer holds, or compiled code that the processes share.
 The small share of round trips suggests that longer holds are cheap, but queues that admit a few probes at a time slow down with them. A comparison over 48 simulated seeds ran out of time and gave nothing.
+
+## A second look, with nothing gained
+
+In a full-size round at 25,000 probes a second, with shards that were behind, an agent's interpreter ran 7 times a second for 4.3 ms in all (medians). Its sending thread ran 22 times for 1.4 ms.
+The bench at `--rate 40` fits 540 µs a wake-up and 80 µs a probe. In `perf`, 40% of the interpreter's samples are in its loop, most often where it first touches an attribute, a global or a function.
+
+| three runs each, alternately, on two busy cores | agents, µs a probe | wake-ups a second | lease to result, median ms |
+|---|--:|--:|--:|
+| as it is, with `--receipts` | 233, 221, 245 | 10 to 11 | 287, 289, 326 |
+| its ten hottest modules compiled by mypyc | 196, 162, 209 | 11 | 259, 245, 316 |
+| as it is, with `--behind` | 148, 146, 150 | 5.1 | 397, 393, 404 |
+| a shard that is behind holds for 0.45 s, not 0.2 | 107, 115, 110 | 2.3 | 764, 775, 800 |
+
+Compiled code saves a fifth, and not the half that we had guessed. It would make mypy a part of every install and add 23 s to it, and compiled classes take no test's patches.
+
+The longer hold saves a quarter, or one core of a full-size round's 16, and relays gain little. A shard that is short of CPU would lose no time by it.
+But the budget would hear of surprises twice as late, and only a whole full-size round could show that to be safe. Neither was kept.
+
+A fixed phase for each agent would also let its probes leave together, and spare most of the thread's wake-ups. But a slot is the keeper's time plus a lead that varies by more than a phase, so it was not built.
