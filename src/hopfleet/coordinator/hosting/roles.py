@@ -24,8 +24,8 @@ from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.detours import Route
 from hopfleet.coordinator.hosting.lease_renewal import LeaseRenewal, stop
 from hopfleet.coordinator.hosting.monitoring import monitor
-from hopfleet.coordinator.inputs import side_jobs
 from hopfleet.coordinator.hosting.turns import Turns
+from hopfleet.coordinator.inputs import side_jobs
 from hopfleet.coordinator.processes import Died, ForkServer, Helper
 from hopfleet.coordinator.rounds.chores import last_map, saved_job
 from hopfleet.coordinator.rounds.reporting import FleetSink
