@@ -1,9 +1,14 @@
 """A loop is read in waves, and once for all the prefixes that enter it."""
 
+from collections import Counter
+
 import pytest
 
+from hopfleet.lab.emulator import SIZES
 from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.lab.emulator.profiles import Profile
 from hopfleet.lab.emulator.tables import Fate, Filter, Source
+from hopfleet.planner.last_hops.stops import Stops
 from hopfleet.planner.last_hops.waves import doubling
 from hopfleet.planner.last_hops.ways_in import WaysIn
 from tests.support.census import Count
@@ -69,3 +74,19 @@ def test_other_ways_into_a_loop_are_not_all_read_if_the_first_ones_tell(monkeypa
     count = Count(network, prepare=guarded_goes_first)
     assert not count.wrong() and not count.unfinished()
     assert 0 < len(tries) <= 3
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_witness_that_takes_a_loops_silent_router_for_the_end_is_heard_once(monkeypatch, seed):
+    find, heard = Stops.find, Counter()
+
+    async def counted(stops, case):
+        found = await find(stops, case)
+        heard.update((prefix, end) for prefix, end in found.items() if end)
+        return found
+
+    monkeypatch.setattr(Stops, "find", counted)
+    shape = ["looping=0.5", "prefixes=120", "silent=0.15", "link_failures=0"]
+    count = Count(Profile.named("plain", SIZES["small"], shape).network(seed), seed=seed)
+    assert not count.wrong() and not count.misplaced()
+    assert max(heard.values(), default=0) <= 2

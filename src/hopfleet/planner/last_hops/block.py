@@ -250,7 +250,7 @@ class Block:
         self._inquiries += 1
         self.second_opinions.take_verdict(inquiry.opinions, inquiry.verdict)
         if isinstance(verdict, Opinion):
-            if further and any(each.end == further for each in inquiry.opinions):
+            if further and any(_has_come_to(each, further) for each in inquiry.opinions):
                 self._stops.acquit(verdict.end, further)
             self._conclude(verdict)
             for other in inquiry.opinions:
@@ -329,3 +329,10 @@ class Block:
             other = view.end_of(trace).last_hop
             if other and trace.names_router(other) and router(other) != router(end.last_hop):
                 self._prober.note("siblings", end.last_hop, other, True)
+
+
+def _has_come_to(opinion: Opinion, end: End) -> bool:
+    """To a witness's end. That looks dark where a loop has a silent router, in whichever turn."""
+    trace, is_own = opinion.trace, opinion.end.vantage == end.vantage
+    is_round = is_own and trace.turn is not None and end.last_hop in trace.routers.values()
+    return opinion.end == end or is_round
