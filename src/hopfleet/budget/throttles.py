@@ -172,7 +172,7 @@ class Throttles:
         """Identities change, and so may the rate."""
         routers = self._routers
         held = [*dict.fromkeys(routers[each].router for each in throttle.addresses)]
-        self._release(throttle, set(throttle.held) - set(held))
+        self._release(throttle, [each for each in throttle.held if each not in held])
         rate = throttle.backoff.rate / throttle.part
         routers.set_pace(throttle.gate, routers.learned(rate, held[0].pace))
         throttle.held = held

@@ -7,7 +7,7 @@ outage or a router that has run out of replies makes no difference between them.
 
 import math
 from collections import Counter
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, KeysView
 from contextlib import suppress
 from dataclasses import dataclass, replace
 
@@ -43,7 +43,7 @@ class Test:
     """A prefix differs if it gets a `foreign` answer, or lacks a usual one after so many flows."""
 
     place: Place
-    foreign: set[Answer]
+    foreign: KeysView[Answer]  # in order, since the first is sought
     flows: int
 
 
@@ -143,7 +143,7 @@ class Contrast:
                 place.is_vain |= place.usual.isdisjoint(own)
                 return None
             self._part(own, theirs)
-            return Test(at, {*foreign}, flows_to_meet(lacks, own.total()))
+            return Test(at, dict.fromkeys(foreign).keys(), flows_to_meet(lacks, own.total()))
         place.is_vain = True
         return None
 
