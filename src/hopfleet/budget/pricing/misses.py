@@ -27,6 +27,9 @@ NEAREST_S = 120.0  # after which a route may have become longer
 KEPT_FADINGS = 5  # without a silence there, after which a router's ways are forgotten
 OUTAGE_S = 3.0  # without any reply to a vantage, which no bucket explains
 
+# An enum is slow to ask.
+_SILENCE, _EXPIRY, _REFUSAL = Outcome.UNANSWERED, Outcome.TIME_EXCEEDED, Outcome.UNREACHABLE
+
 
 @dataclass(slots=True)
 class _Hearing:
@@ -90,12 +93,13 @@ class Misses:
 
     def take(self, request: Request, result: Result, router: Address | None) -> None:
         """Call before the result goes into its flow."""
-        twin = request.flow.results.get(result.hop_limit)
+        results, hop = request.flow.results, result.hop_limit
+        twin = results.get(hop)
         if result.responder:
             self._booker.misses += self._hearing[request.flow.vantage].hear(request.slot)
-        if result.outcome is Outcome.TIME_EXCEEDED:
-            beside = (request.flow.results.get(result.hop_limit + n) for n in (-1, 1))
-            is_shifted = any(_is_hop(each) and each.responder == router for each in beside if each)
+        if result.outcome is _EXPIRY:
+            before, after = results.get(hop - 1), results.get(hop + 1)
+            is_shifted = _is_hop_at(router, before) or _is_hop_at(router, after)
             if is_shifted or (twin and twin.responder not in (None, result.responder)):
                 self._wavering.add(self._way(request))
             place = request.flow.vantage, result.hop_limit
@@ -104,7 +108,7 @@ class Misses:
                 self._nameless[place] = router
             elif router in self._nearest and not self._is_nearer(request, router):
                 self._nearest[router][self._way(request)] = result.hop_limit, request.slot
-        if result.outcome is Outcome.UNANSWERED:
+        if result.outcome is _SILENCE:
             request.missed_at = None
             hearing = self._hearing[request.flow.vantage]
             hearing.silences += request.slot > hearing.heard_at
@@ -193,12 +197,12 @@ class Misses:
             self._booker.misses += self._hearing[request.flow.vantage].sift(miss, request.slot)
 
 
-def _is_hop(result: Result) -> bool:
-    return result.outcome is Outcome.TIME_EXCEEDED
+def _is_hop_at(router: Address | None, result: Result | None) -> bool:
+    return result is not None and result.outcome is _EXPIRY and result.responder == router
 
 
 def _is_refusal(result: Result) -> bool:
-    return result.outcome is Outcome.UNREACHABLE
+    return result.outcome is _REFUSAL
 
 
 def _ends_alike(result: Result, hop_limit: int) -> bool:

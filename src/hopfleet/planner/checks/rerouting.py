@@ -124,17 +124,18 @@ class Rerouting:
         """Early ones are likelier, as a change may have come after very few. A hot router is
         spared if it has answered since."""
         prober, random = self._prober, self._tracer.random.random
-        routers = [prober.addresses[each] for each in rows["responder"].tolist()]
+        routers, heard, last = rows["responder"].tolist(), self._answers.heard, _last(rows)
         order = sorted(range(len(rows)), key=lambda row: (row + DRAWN) * random())
-        is_unheard = np.isin(
-            rows["responder"], self._unheard(rows["responder"].tolist(), _last(rows))
-        )
 
         def is_cool(router: Address) -> bool:
             is_spent = self._tracer.is_hot(self._tracer.graph.interface(router))
             return not is_spent and prober.heat(router) <= constants.SAMPLED_HEAT
 
-        cool = (row for row in order if is_unheard[row] or is_cool(routers[row]))
+        cool = (
+            row
+            for row in order
+            if heard[routers[row]] <= last or is_cool(prober.addresses[routers[row]])
+        )
         drawn: Array = rows[list(islice(cool, count))]
         return drawn
 

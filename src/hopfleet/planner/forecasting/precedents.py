@@ -63,6 +63,6 @@ def _turns(tree: Tree) -> Iterator[Arc]:
     """Its reference paths' steps at routers that have a choice. A guess would only vouch for
     itself."""
     tree.refresh()
-    for node, (arc, *_) in tree.next.items():
-        if len(node.arcs) > 1 and not tree.is_guessed(arc):
-            yield arc
+    for node, arcs in tree.next.items():
+        if len(node.arcs) > 1 and not tree.is_guessed(arcs[0]):
+            yield arcs[0]

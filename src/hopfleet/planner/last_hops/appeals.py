@@ -181,6 +181,8 @@ def _is_from_beyond(end: End, flow: Flow, reply: Result) -> bool:
     if reply.outcome is not Outcome.TIME_EXCEEDED:
         return end.ending is not Ending.REACHED and reply.responder == flow.target != end.last_hop
     hops = {r.hop_limit: r.responder for r in flow.results.values() if r.outcome is reply.outcome}
+    if end.last_hop not in hops.values():
+        return False
     is_loop = len(set(hops.values())) < len(hops)
     after = [hops[hop] for hop in sorted(hops, reverse=True)]
     # In a loop, the next router is only the way back.

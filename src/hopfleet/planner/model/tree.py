@@ -171,6 +171,8 @@ class Tree:
     def entrances(self) -> list[Interface]:
         """The routers that lead into the last network, on a reference path or on a branch."""
         self.refresh()
+        if not self.destination.networks:
+            return []
         owns = self.destination.owns
         inner = {
             node: None

@@ -42,7 +42,8 @@ class Border:
         tree.refresh()
         owns = tree.destination.owns
         firsts = [arcs[0] for ingress in tree.ingresses if (arcs := tree.next.get(ingress.node))]
-        own = [arcs[0] for arcs in tree.next.values() if any(map(owns, arcs[0].interfaces))]
+        forks = tree.next.values() if tree.destination.networks else ()
+        own = [arcs[0] for arcs in forks if any(map(owns, arcs[0].interfaces))]
         tail = 2  # arcs: into the last hop, and from there to the end
         if 2 * sum(owns(first.links[0].far) for first in firsts) > len(firsts):
             own, tail = [], constants.USUAL_TAIL  # the addresses say nothing

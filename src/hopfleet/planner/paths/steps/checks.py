@@ -35,8 +35,8 @@ async def check_steps(tracer: Tracer, tree: Tree, prefixes: int = 1) -> None:
     firsts = [arcs[0] for start in tree.ingresses if (arcs := tree.next.get(start.node))]
     gateways = set() if tree.base else {arc.far for arc in firsts if not arc.between}
     path_worth = PREFIX_WORTH * max(prefixes, FEWEST_PREFIXES) / len(tracer.graph.vantages)
-    for near, (arc, *_) in tree.next.items():
-        if not near.before or tree.is_measured(arc):
+    for near, arcs in tree.next.items():
+        if not near.before or tree.is_measured(arc := arcs[0]):
             continue
         if _has_rival(arc) or _is_common_silence(tracer, tree, arc):
             checks.append(_check_silence(tracer, tree, arc.links[0]))
@@ -44,7 +44,9 @@ async def check_steps(tracer: Tracer, tree: Tree, prefixes: int = 1) -> None:
             usual = GUESSED if tree.is_guessed(arc) else BRIDGED
             if near in gateways and arc.interfaces.isdisjoint(tree.answered):
                 usual = UPLINK
-            doubt = (tracer.refuted[near] + 0.5) / (tracer.checked[near] + 0.5 / usual)
+            doubt = (tracer.refuted.get(near, 0) + 0.5) / (
+                tracer.checked.get(near, 0) + 0.5 / usual
+            )
             if tree.last and any(k.arc is arc for k in tree.last.links.get(near, ())):
                 doubt *= 1 - tree.last.trust
             worth = doubt * path_worth * tree.passing(near).bit_count()

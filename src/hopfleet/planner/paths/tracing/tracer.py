@@ -160,12 +160,14 @@ class Tracer:
         return not result.quoted_hop_limit and self._stands_in.get(result.responder, False)
 
     def hear(self, flow: Flow, result: Result | None) -> Interface | None:
-        is_expired = result is not None and result.outcome is Outcome.TIME_EXCEEDED
-        if result and is_expired and result.hop_limit == result.quoted_hop_limit == 1:
-            self.gateways[flow.vantage] = result
-        elif result and is_expired and result.hop_limit > constants.OWN_HOPS:
-            self.far_sighted.add(flow.vantage)
-        if result is None or (address := router_of(result)) is None or self.is_early(result):
+        if result is None or result.responder is None:
+            return None
+        if result.outcome is Outcome.TIME_EXCEEDED:
+            if result.hop_limit > constants.OWN_HOPS:
+                self.far_sighted.add(flow.vantage)
+            elif result.hop_limit == result.quoted_hop_limit == 1:
+                self.gateways[flow.vantage] = result
+        if (address := router_of(result)) is None or self.is_early(result):
             return None
         if address in self.recurring.addresses:
             return None
