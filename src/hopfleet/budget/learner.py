@@ -10,7 +10,7 @@ from hopfleet.budget._calendar import Account, Interface
 from hopfleet.budget.limits import MOST_PATIENCE, Limit, Limits, bucket
 from hopfleet.budget.misses import Misses
 from hopfleet.budget.policers import Policers
-from hopfleet.budget.pools import Pools
+from hopfleet.budget.pools import FEWEST, Pools
 from hopfleet.budget.routers import PUSHED_REPLIES, Router, Routers
 from hopfleet.budget.throttles import Throttle, Throttles
 from hopfleet.core.addresses import Address, is_identity
@@ -163,6 +163,8 @@ class Learner:
         elif len(pieces := self._by_router(self._worst(family))) > 1 and (
             found := self._fit([each for piece in pieces for each in piece])
         ):
+            if self._are_one(pieces, family, found):
+                return self._pools.form([a for piece in pieces for a in piece], found[Kind.TOTAL])
             for piece in pieces:
                 if own_kinds := {k: found[k] for k in self._misses.kinds(piece) if k in found}:
                     self._learn(piece, own_kinds)
@@ -171,6 +173,14 @@ class Learner:
                 self._learn(own, router.limits.on_trial)  # it has failed, whatever the cause
         elif not (router.is_throttled or self._throttle(router) or router.limits):
             self._rest(router)
+
+    def _are_one(
+        self, pieces: list[list[Address]], family: list[Address], found: dict[Kind, float]
+    ) -> bool:
+        """Whether the bucket that they share may serve their whole family. With a limit each, they
+        would together exceed it. But where limits are common, a place holds several."""
+        is_shared = found.keys() == {Kind.TOTAL} and len(pieces) >= FEWEST
+        return is_shared and not (self._commonest(Kind.TOTAL) or self._outrun(family, found))
 
     def _throttle(self, router: Router) -> bool:
         """Whether a test begins."""

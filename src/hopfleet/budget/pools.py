@@ -109,6 +109,21 @@ class Pools:
         else:
             self._begin(are_tight())
 
+    def form(self, addresses: list[Address], rate: float) -> None:
+        """A replay has shown that they share a bucket. Misses despite a pool never raise it."""
+        pools = self._routers.pools
+        if self._test and not self._test.before.keys().isdisjoint(addresses):
+            self._end(self._test.before)
+        known = {pools[each] for each in addresses if each in pools}
+        rate = min([rate, *(each.rate for each in known)])
+        if [each.rate for each in known] == [rate] and pools.keys() >= {*addresses}:
+            return
+        members = [*addresses, *(each for each, pool in pools.items() if pool in known)]
+        self._tight.append(pool := Pool(min(members), rate, self._number()))
+        self._changed += [(each, SHARED_LIMIT, rate, pool.number) for each in members]
+        self._routers.pool(dict.fromkeys(members, pool))
+        self._throttles.spare(members)
+
     def cancel(self, vantage: int) -> None:
         """That vantage's own test would end their misses too."""
         self._suspects.clear()
@@ -143,13 +158,16 @@ class Pools:
         test.before = {each: routers.pools.get(each) for each in addresses} | test.before
         wholes = dict.fromkeys(routers[each].router.whole for each in test.before)
         held = [a for whole in wholes for each in (whole, *whole.hosted) for a in each.addresses]
-        probes, missed = self._throttles.sample(held)
-        before_s = test.began - TOLD_S - probes["at"][~missed]
-        rate = np.count_nonzero((before_s > 0) & (before_s < RATED_S)) / RATED_S
-        backoff.restart(
-            routers.now, min(max(backoff.rate, UNSEEN * rate), routers.usual.budget.rate)
-        )
+        usual = routers.usual.budget.rate
+        if self._rate([*test.before], test.began) > WIDE_RATES * usual:
+            test.least = WIDE_RATES * usual
+        backoff.restart(routers.now, min(max(backoff.rate, self._rate(held, test.began)), usual))
         self._hold(test)
+
+    def _rate(self, addresses: list[Address], until: float) -> float:
+        probes, missed = self._throttles.sample(addresses)
+        before_s = until - TOLD_S - probes["at"][~missed]
+        return UNSEEN * np.count_nonzero((before_s > 0) & (before_s < RATED_S)) / RATED_S
 
     def _conclude(self, test: _Test) -> None:
         routers, pool = self._routers, test.pool
