@@ -114,6 +114,15 @@ def test_pieces_that_drain_one_bucket_share_its_limit():
     assert counter.calendar.routers[ROUTER].router.rate == 10
 
 
+def test_three_of_them_are_held_to_it_together():
+    counter, pieces = new_counter(), (ROUTER, PIECE, address(102))
+    counter.calendar.credit({pieces[2]: 5_000})
+    counter.calendar.routers.host(dict.fromkeys(pieces[1:], ROUTER))
+    ask(20, answers := limited(Kind.TOTAL, 20, 10), counter, routers=pieces)
+    assert [counter.calendar.routers.pools[each].rate for each in pieces] == [20] * 3
+    assert answers.drops < 100
+
+
 def test_a_tight_router_that_was_taken_for_a_piece_of_a_fast_one_gets_its_limit():
     counter, tight = new_counter(), limited(Kind.TOTAL, 5, 5)
     counter.calendar.routers.identify({PIECE: ROUTER})

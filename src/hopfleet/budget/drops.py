@@ -84,7 +84,7 @@ def explain(
         if not fits:
             common = rates[needed[Kind.TOTAL] < NATS]
             if not found and (
-                total := _crowded_out(probes, missed, since, common)
+                total := _crowded_out(probes, missed, sure, since, common)
                 or _by_window(probes, missed, sure, common)
             ):
                 found[Kind.TOTAL] = total
@@ -208,7 +208,9 @@ def _fit(
     return float(score), float(rates[is_alike.argmax()]), is_empty[rate, jitter] & missed
 
 
-def _crowded_out(probes: Probes, missed: Mask, since: float, rates: Reals) -> float | None:
+def _crowded_out(
+    probes: Probes, missed: Mask, sure: Mask, since: float, rates: Reals
+) -> float | None:
     """No replay fits a bucket that other people drain too. This is the highest of the rates that
     the router has never outrun, and at half of which it hardly misses."""
     at, is_known = probes["at"], probes["at"] >= since
@@ -218,7 +220,8 @@ def _crowded_out(probes: Probes, missed: Mask, since: float, rates: Reals) -> fl
         is_crowded = in_last_second > rate / 2
         usual, lost, lucky, drops = np.bincount((2 * is_crowded + missed)[is_known], minlength=4)
         is_cured = CURE * lost * (drops + lucky) <= drops * (lost + usual)
-        if is_cured and _nats(drops, lucky, lost, usual) >= NATS:
+        is_sure = CURE * np.count_nonzero(sure & is_crowded) >= drops  # wrong guesses crowd too
+        if is_cured and is_sure and _nats(drops, lucky, lost, usual) >= NATS:
             in_use = _in_use(probes, np.cumsum(~missed) - ~missed, Kind.TOTAL, np.array([rate]))
             return rate if in_use.max() < _largest_burst(rate) else None
     return None
