@@ -254,3 +254,11 @@ def test_one_lossy_vantages_waves_teach_no_limit_that_a_few_routers_have(limited
             misses=[(ROUTER, at, 1, False, True) for at, n in due if n in lost],
         )
         assert not counter.calendar.routers[ROUTER].router.limits
+
+
+@pytest.mark.parametrize(("loss", "limits"), [(0.02, {Kind.SOURCE: 1.5}), (0.5, {})])
+def test_a_limit_that_does_not_end_the_misses_is_lifted(loss, limits):
+    """A silent router beside it, behind a per-packet balancer, takes half of its probes."""
+    counter, random = new_counter(), Random(0)
+    counter.calendar.learner.restore([(ROUTER, Kind.SOURCE, 1.5, 6_000)])
+    assert ask(40, lambda *_: random.random() > loss, counter, at_once=4) == limits

@@ -20,6 +20,7 @@ PROBE = np.dtype([("at", "f8"), ("delay_s", "f4"), ("vantage", "i2"), ("refused"
 # A tie goes to the commonest, which come first.
 RATES = np.array([1, 10, 2, 5, 20, 50, 3, 4, 6, 8, 15, 25, 30, 40, 1.5, 2.5, 7, 12])
 HIGH_RATES = np.array([100, 200, 500, 1000, 60, 75, 150, 250, 300, 400])  # for budgets above them
+SHIPPED, ODD_NATS = 6, 3.0  # so many of the first are vendors' defaults; others need more evidence
 NEAR = 0.25  # of a rate
 LARGEST_BURST, LONGEST_BURST_S = 10, 5.0  # whichever is more
 LINUX_BURST = 6  # for each source, at 10 a second, or 1 in older kernels
@@ -58,6 +59,7 @@ def explain(
     found: dict[Kind, float] = {}
     rates = np.concatenate([RATES, HIGH_RATES[configured > 1.5 * HIGH_RATES]])
     needed = np.full((len(Kind), len(rates)), NATS)
+    needed[:, SHIPPED : len(RATES)] += ODD_NATS
     for (kind, rate), nats in likely.items():
         needed[kind, np.isclose(rates, rate)] = min(nats, NATS)
     while sure.sum() >= SURE_MISSES:

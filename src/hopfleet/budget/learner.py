@@ -7,6 +7,7 @@ import numpy as np
 
 from hopfleet.budget import drops
 from hopfleet.budget._calendar import Account, Interface
+from hopfleet.budget.backoff import IDLE_S, USUAL_PART
 from hopfleet.budget.limits import MOST_PATIENCE, Limit, Limits, bucket
 from hopfleet.budget.misses import Misses
 from hopfleet.budget.policers import Policers
@@ -31,6 +32,7 @@ RESTORED_PATIENCE = 200  # at least
 TESTED_PATIENCE_S = 120  # for a limit that only a test has shown, whose rate is rough
 SHARED = 1.6  # times one's share, for all pieces with one limit that may be one router
 UNEXPLAINED = 24  # misses among three times as many probes, which loss does not come to
+IDLE_MISSES = 3  # with replies between them, which refute a limit
 ODDS_NATS = 4.0  # by which a limit that other routers have must be likelier than not
 # Loss soon makes suspects of most routers, though seldom by their few Unreachables.
 MOST_SHARES = {Kind.TOTAL: 0.05, Kind.SOURCE: 0.05, Kind.UNREACHABLES: 1.0}
@@ -171,8 +173,25 @@ class Learner:
         elif router.limits and router.limits.on_trial:
             if len(self._misses.of(own)) >= FIRST_REST:
                 self._learn(own, router.limits.on_trial)  # it has failed, whatever the cause
+        elif router.limits and self._is_futile(router, router.limits):
+            router.limits.lift(Kind)
+            self._misses.forget(own, self._routers.now)
+            self._impose(router, router.limits)
         elif not (router.is_throttled or self._throttle(router) or router.limits):
             self._rest(router)
+
+    def _is_futile(self, router: Router, limits: Limits) -> bool:
+        """Whether it often misses under them although it was idle. Some bucket fits a few misses
+        by chance. But a piece misses so too, or a router with a limit that others have."""
+        if router.whole.hosted or any(self._common[each] > 1 for each in limits.rates.items()):
+            return False
+        replies_at = np.sort(self._replies_of(router.addresses)["at"])
+        replies_at = replies_at[replies_at > limits.shown_at]
+        missed_at = np.array([miss[1] for miss in self._misses.of(router.addresses) if miss[-1]])
+        missed_at = missed_at[missed_at > limits.shown_at + IDLE_S]
+        before = replies_at.searchsorted(missed_at)
+        idle = before[before == replies_at.searchsorted(missed_at - IDLE_S)]
+        return len(set(idle)) >= IDLE_MISSES and len(missed_at) > USUAL_PART * len(replies_at)
 
     def _are_one(
         self, pieces: list[list[Address]], family: list[Address], found: dict[Kind, float]
@@ -215,7 +234,7 @@ class Learner:
         if not limits.witnesses:
             limits.is_doubtful = _is_busy(self._router(addresses[0]))
         limits.witnesses = Counter(miss[2] for miss in self._misses.of(addresses) if miss[-1])
-        replies = self._replies_of(addresses)
+        replies, limits.shown_at = self._replies_of(addresses), self._routers.now
         limits.depths |= {kind: drops.depth(replies, kind, rate) for kind, rate in found.items()}
 
     def _acquit(self, vantage: int) -> None:

@@ -38,6 +38,7 @@ class Limits:
         self.held: set[Address] = set()  # the interfaces that they apply to
         self.witnesses: Counter[int] = Counter()  # the vantages whose sure misses taught them
         self.is_doubtful = False  # its router had long been busy without it
+        self.shown_at = -math.inf  # when misses last bore them out
         self.depths: dict[Kind, float] = {}  # the most tokens that were seen in use
         self.standing: dict[Kind, Limit] = {}  # what a later round starts with
         self.rates: dict[Kind, float] = {}  # in force: higher during a trial
@@ -82,6 +83,7 @@ class Limits:
         """Of another piece of the router. Where they differ, drops will correct the laxer."""
         self.held |= other.held
         self.witnesses += other.witnesses
+        self.shown_at = max(self.shown_at, other.shown_at)
         self.depths = other.depths | self.depths
         both = [*self.standing.items(), *other.standing.items()]
         for_each = {limit.rate for kind, limit in both if kind is Kind.SOURCE}
