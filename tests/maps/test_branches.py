@@ -190,7 +190,9 @@ def test_nor_does_one_that_a_per_packet_balancer_leads_to_as_well(sketch, tmp_pa
 def test_a_silence_stays_at_the_reference_paths_hop_behind_a_longer_branch(sketch, tmp_path):
     measure(sketch, 0, [1, 2, 50, 6, None, 7], [1, 2, 4, 51, 6, None, 7])
     infer(sketch, 1, [11, 2, 50, 6, None, 7])
-    assert path_of(sketch.build(tmp_path), 1, 1) == "11 2 50|4 6|51 * 7"
+    assert path_of(sketch.build(tmp_path / "unplaced"), 1, 1) == "11 2 50|4 6|51 ? 7"
+    sketch.hop(1, 1, 6, 7)
+    assert path_of(sketch.build(tmp_path / "placed"), 1, 1) == "11 2 50|4 6|51 * 7!"
 
 
 def test_a_silence_is_in_doubt_if_the_tree_was_seen_only_on_another_way(sketch, tmp_path):
@@ -268,9 +270,10 @@ def test_routers_before_the_same_egresses_stay_apart(sketch, tmp_path):
 def test_all_branches_are_listed_after_a_silence(sketch, tmp_path):
     measure(sketch, 0, [1, 2, None, 4, 5, 6], [1, 2, None, 7, 5, 6], [1, 2, 3, 8, None, 6])
     sketch.join(0, 1, [11, 2])
+    sketch.hop(1, 0, 2, 2)
     sketch.add("members", 1, 0)
     map_ = sketch.build(tmp_path)
-    assert path_of(map_, 1, 0) == "11 2 * 4|7|8 5 6"
+    assert path_of(map_, 1, 0) == "11 2! * 4|7|8 5 6"
     assert path_of(map_, 0, 1) == "1 2 * 4|7|8 5 6"
 
 

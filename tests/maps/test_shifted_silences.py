@@ -25,10 +25,34 @@ def forked(reference_path, branch):
 
 
 def test_a_detour_does_not_shift_a_silence_that_the_vantage_never_met(tmp_path):
-    map_ = forked(SHORT, LONG).build(tmp_path)
+    sketch = forked(SHORT, LONG)
+    sketch.hop(1, 0, 5, 6)
+    map_ = sketch.build(tmp_path)
     assert path_of(map_, 1, 1) == EARLY
     [route] = routes(map_, [1], [1])
     assert route.hops[3] == Hop(4, (), "silent", met=False, placed=False)
+
+
+def test_a_silence_that_no_result_places_hides_no_other_branchs_router(tmp_path):
+    assert path_of(forked(SHORT, LONG).build(tmp_path), 1, 1) == EARLY.replace("*", "?")
+
+
+def test_the_list_follows_the_branch_that_the_pairs_own_flows_took(tmp_path):
+    """The prefix may be of a class that has only that one."""
+    sketch = forked(SHORT, LONG)
+    graft(sketch, 1, 0, [6, 8])
+    sketch.add("members", 2, 1)
+    sketch.hop(1, 1, 4, None)
+    sketch.hop(1, 1, 5, 6)
+    sketch.hop(1, 2, 3, 20)
+    assert path_of(sketch.build(tmp_path), 1, 2).split()[3] == "3"
+
+
+def test_its_trees_steps_place_no_silence_where_a_pair_met_a_stranger(tmp_path):
+    sketch = forked(SHORT, SHORT)
+    sketch.hop(1, 1, 2, 2)
+    sketch.hop(1, 1, 4, 30, flow=1)
+    assert "*" not in path_of(sketch.build(tmp_path), 1, 1)
 
 
 @pytest.mark.parametrize("ways", [(SHORT, LONG), (LONG, SHORT)])

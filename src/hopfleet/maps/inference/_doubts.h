@@ -9,6 +9,7 @@ typedef struct {
     List listed;   /* those, and the vantage's other replies that the path shows */
     List disputed; /* as in `Graph` */
     Columns planned; /* at which the reference path is silent; a walk has weighed those distances */
+    Columns hiding;  /* at which a router answers on a known branch */
     Columns contested; /* silent ones at which a router answers on an open branch */
 } Listing;
 
@@ -174,8 +175,9 @@ typedef struct {
     Columns met, placed, doubted;
 } Silences;
 
-/* A silence stands where the vantage's results place one. Elsewhere it must be as right as the hop
-   before it or the hop after, and none of those results may speak against the path. */
+/* A silence stands where the vantage's results place one. Elsewhere all known branches must be silent
+   there, it must be as right as the hop before it or the hop after, and none of those results may
+   speak against the path. */
 static Silences judge_silences(const Listing *path, const Results results[3]) {
     const Results *own = &results[OWN], *tree = &results[TREE], *base = &results[BASE];
     Columns silent = 0, dead = 0, missed = 0, answered = 0, bypassed = 0, grafted = 0;
@@ -197,13 +199,16 @@ static Silences judge_silences(const Listing *path, const Results results[3]) {
     /* A prefix may be in the wrong tree, and a tail on the wrong base. So results count only as far
        as nearer ones fit the path. */
     Columns first = ~in_later_turns(path, results, path->p->own);
-    Columns sure = first & (own->placed | (likely_silences(own, fitting) & inner));
     /* The pair's unanswered probe would seem to prove a silence, though its flow may have ended.
        Its tree vouches for one only if no listed router went unheard too, and its base never. */
     Columns unreached = from_on(run_at(path->cells, furthest_hop(own->heard)).stop);
     Columns against = astray(path, own->heard);
     /* Its flows take a way of another length than any that is listed. */
     if (!is_complete(path->cells) && is_shifted(path, own->heard)) against = from_on(0);
+    Columns sure = first & (own->placed | (likely_silences(own, fitting) & inner));
+    /* A pair may have left its tree's steps since an earlier reply. */
+    if (sure & against) sure &= ~against | own->shown | silences_next(path->p, own->heard);
+    against |= own->avoided;
     if (dead && (path->p->tree == path->p->own || unheard(path) & unreached))
         against |= dead & unreached;
     sure &= ~(dead & unreached);
@@ -220,7 +225,7 @@ static Silences judge_silences(const Listing *path, const Results results[3]) {
     /* A flow may have ended there, unless the pair has met a later router just where expected. */
     dead &= from_on(run_at(path->cells, furthest_hop(fitting)).stop);
     if (doubted && !is_shifted(path, tree->heard) && !is_shifted(path, base->heard))
-        doubted &= against | disputed(path) | dead | ~path->planned |
+        doubted &= against | disputed(path) | dead | ~path->planned | path->hiding |
                    (bypassed & rivalled(path, path->listed));
     return (Silences){missed & first, placed, doubted | contested};
 }

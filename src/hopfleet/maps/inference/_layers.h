@@ -19,12 +19,13 @@ typedef struct Flow {
 } Flow;
 
 /* A rank that is lowest where the nearest results met a silence, or else place it. After those come
-   the earliest hops: a false branch is mostly a detour. */
+   the earliest hops: a false branch is mostly a detour. Last are those that the pair's flows avoid. */
 static int misgiving(const Results results[3], int column) {
-    for (int n = OWN; n <= BASE; n++)
+    bool is_avoided = results[OWN].avoided & just(column);
+    for (int n = OWN; n <= (is_avoided ? OWN : BASE); n++)
         if (likely_silences(&results[n], results[n].heard) & just(column))
             return 2 * n + !(results[n].missed & just(column));
-    return 6 + column;
+    return 6 + (is_avoided ? WIDTH : column);
 }
 
 static void offer(Flow **flows, Flow *before, const Edge *edge, const Results results[3]) {

@@ -190,6 +190,7 @@ static Path list_hops(const Pair *p, const Cells *reference_path, const Graph *g
         Listing listing = {p, cells, sightings_in(cells, branches), sightings_in(cells, extra)};
         if (!is_traced) listing.disputed = graph->disputed;
         listing.contested = contested;
+        EACH(met, branches) listing.hiding |= just(HIGH(met));
         SILENCES(column, is_traced ? cells : reference_path) listing.planned |= just(column);
         Silences found = judge_silences(&listing, results);
         path.placed = found.placed;

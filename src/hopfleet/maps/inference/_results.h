@@ -17,6 +17,7 @@ typedef struct {
     Columns placed; /* some flow surely meets a silent router there */
     Columns shown;  /* those of them that take no step of the tree to tell */
     Columns missed; /* a probe drew nothing there, though its flow may have ended before */
+    Columns avoided; /* the flows that were heard took only branches that have no silence there */
 } Results;
 
 enum { OWN, TREE, BASE }; /* the prefix, and those that its trees were traced to */
@@ -87,6 +88,48 @@ static Columns silences_around(const Pair *p, List heard, bool or_base) {
     return silent;
 }
 
+/* Those that the addresses of one hop place before the next hop that was heard. */
+static Columns silences_next(const Pair *p, List heard) {
+    Columns silent = 0;
+    if (!p->ix->entrances_least_gap.length) return 0; /* the first release's maps do not tell */
+    EACH(sighting, heard) {
+        int until = WIDTH;
+        EACH(later, heard)
+            if (HIGH(later) > HIGH(sighting)) until = Py_MIN(until, HIGH(later));
+        silent |= silences_around(p, (List){&sighting, 1, 1}, false) & span(0, until);
+    }
+    return silent;
+}
+
+/* The columns at which the flows after these keys of a column and a place meet routers that answer,
+   and no silent one. */
+static Columns answers_after(const Graph *graph, List visits) {
+    Columns silent = 0, answering = 0;
+    EACH(visit, visits)
+        ROWS(n, edges_from(graph, LOW(visit))) {
+            int column = HIGH(visit) + 1 + graph->edges[n].gap;
+            if (column >= WIDTH) continue;
+            silent |= span(HIGH(visit) + 1, column);
+            answering |= just(column);
+            enter(&visits, KEY(column, graph->edges[n].far));
+        }
+    return answering & ~silent;
+}
+
+/* The same after the sightings of each hop, which are in order. */
+static Columns avoided_by(const Index *ix, const Graph *graph, List heard) {
+    Columns found = 0;
+    List visits = {0};
+    EACH(met, heard) {
+        int place = position(graph->nodes, node_of(ix, LOW(met)));
+        if (place != NONE) enter(&visits, KEY(HIGH(met), place));
+        if (met_n + 1 < heard.count && HIGH(heard.at[met_n + 1]) == HIGH(met)) continue;
+        found |= answers_after(graph, visits);
+        visits = (List){0};
+    }
+    return found;
+}
+
 /* The columns up to the first reply from a loop's last router. Its later turns would also fit a
    detour. */
 static Columns first_turn(const Index *ix, Id prefix, List heard) {
@@ -105,6 +148,7 @@ static void place_silences(const Pair *p, const Graph *graph, Results results[3]
     Id toward[] = {p->own, p->tree, p->base};
     List shared = {0};
     results[BASE] = listen_toward(p, p->base);
+    if (!p->loops) results[OWN].avoided = avoided_by(ix, graph, results[OWN].heard);
     for (int n = OWN; n <= BASE; n++) {
         ROWS(row, results_of(&ix->misses_key, p->vantage, toward[n])) {
             Id key = at(&ix->misses_key, row);
