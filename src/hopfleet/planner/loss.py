@@ -25,7 +25,7 @@ class Loss:
 
 def silences_against(chance: float, odds: float = 1.0) -> int:
     """That rule out a router with these `odds`, whose reply would come back with that `chance`."""
-    tries = math.log(constants.FALSE_END_RISK / odds) / math.log1p(-min(chance, 0.99))
+    tries = math.log(constants.FALSE_END_RISK / odds) / math.log1p(-min(max(chance, 0.01), 0.99))
     return min(math.ceil(tries), constants.RAREST_BRANCH_TRIES)
 
 

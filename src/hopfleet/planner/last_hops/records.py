@@ -94,7 +94,8 @@ class RouterRecord:
         if not self.lost_repeats:
             return 1
         returning = (self.repeats - self.lost_repeats + 0.5) / (self.repeats + 0.5)
-        return silences_against(returning**2, constants.GOING_ON)
+        # The second opinion and the last look each add one.
+        return silences_against(returning**2, constants.GOING_ON) - 2
 
     def passing(self, *, is_retry: bool) -> float:
         """The chance to book for a router after it. For retries it is twice what the latest have

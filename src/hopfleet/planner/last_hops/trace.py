@@ -7,6 +7,7 @@ from msgspec import structs
 from hopfleet.core.addresses import Address
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.evidence import rules, trace
+from hopfleet.evidence.loss import Count
 from hopfleet.evidence.trace import distance
 from hopfleet.planner.constants import DISCOVERY_S, REFILL_S
 from hopfleet.planner.probing import Flow
@@ -100,6 +101,14 @@ class Trace(trace.Trace):
         """The share of the probes at these hops that a router has answered. Some one has."""
         heard = sum((hop in self.routers) + self.repeats.count(hop) for hop in hops)
         return heard / (heard + sum(self.silences.get(hop, 0) for hop in hops))
+
+    @property
+    def arriving(self) -> Count:
+        """The probes that went as far as the destination, which has answered."""
+        assert self.arrival
+        hops = [hop for hop in self.misses if hop >= distance(self.arrival)]
+        lost = sum(self.silences.get(hop, 0) for hop in hops)
+        return Count(sum(self.misses[hop] for hop in hops), lost)
 
     @property
     def gap(self) -> int:

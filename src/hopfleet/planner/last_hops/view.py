@@ -297,12 +297,19 @@ class View:
                 if not record.is_patchy:
                     await self.asker.pause()
                     self._context.own_loss.count(1, lost=await self._repeat(trace))
+            await self._gauge_loss(trace)
             await self._insist(trace, top, constants.PROBE_TRIES, 1)
             record.is_trusted |= trace.ends_at(top)
             return True
         finally:
             gate.width = 1 if record.is_strained and not record.is_trusted else gate.width + 1
             gate.leave()
+
+    async def _gauge_loss(self, trace: Trace) -> None:
+        """A target behind a silence shows what its links lose, and takes no router's token."""
+        if trace.arrival and trace.gap > 1 and not self._is_fickle:
+            lacking = constants.HOST_TRIES - trace.arriving.sent
+            await self.asker.ask_of(trace, [(distance(trace.arrival), NOBODY)] * lacking, "host")
 
     async def _look_far(self, trace: Trace, top: int) -> None:
         """Look past a long silence, and wait for late replies."""
@@ -380,6 +387,7 @@ class View:
                     continue
             tries = trace.misses.get(hops[0], 0)
             if tries > 1:
+                await self._gauge_loss(trace)
                 await self.asker.pause()
             # Branches are drawn anew for each probe, while a drained bucket needs time.
             is_random = self._is_fickle or self._is_on_rare_branch(self._record_at_top(trace))
@@ -423,7 +431,9 @@ class View:
         if top in trace.zeroes and record.quotes:
             least = 2 * constants.PROBE_TRIES  # it has answered for the router before it
         if trace.arrival and trace.gap > 1 and trace.unanswered >= distance(trace.arrival):
-            least = max(least, constants.MOST_TRIES)  # the target's own replies are lost too
+            # The target's own replies are lost too.
+            lossy = 0 if self._is_fickle else silences_against(1 - trace.arriving.share)
+            least = max(least, lossy or constants.MOST_TRIES)
         is_rare = self._is_on_rare_branch(record)
         was_missed = trace.misses.get(top, 0) >= constants.PROBE_TRIES
         is_uneven = was_missed and not record.is_met_often
