@@ -4,8 +4,10 @@ from collections import defaultdict
 from itertools import count
 from random import Random
 
+import numpy as np
 import pytest
 
+from hopfleet.budget.drops import PROBE, explain
 from hopfleet.budget.limits import PATIENCE_S
 from hopfleet.core.findings import LimitKind as Kind
 from hopfleet.core.job import Job
@@ -262,3 +264,12 @@ def test_a_limit_that_does_not_end_the_misses_is_lifted(loss, limits):
     counter, random = new_counter(), Random(0)
     counter.calendar.learner.restore([(ROUTER, Kind.SOURCE, 1.5, 6_000)])
     assert ask(40, lambda *_: random.random() > loss, counter, at_once=4) == limits
+
+
+def test_a_few_stray_replies_do_not_hide_a_bucket():
+    bucket = Tokens(10, 5)
+    times = [n / 1000 for n in range(5)] + np.arange(2, 8, 0.057).tolist()
+    is_answered = {at: bucket.take(at) for at in times} | dict.fromkeys([0.005, 0.006, 0.007], True)
+    replies = np.array([(at, 0, 0, False) for at in sorted(is_answered) if is_answered[at]], PROBE)
+    misses = [(at, 0, False, True) for at in times if not is_answered[at]]
+    assert explain(replies, misses, 0, {}, 100) == {Kind.TOTAL: 10}

@@ -25,6 +25,7 @@ NEAR = 0.25  # of a rate
 LARGEST_BURST, LONGEST_BURST_S = 10, 5.0  # whichever is more
 LINUX_BURST = 6  # for each source, at 10 a second, or 1 in older kernels
 JITTERS_S = np.array([0, 0.04, 0.1])  # by which the times of two probes may be out of step
+STRAYS, STRAY_PART = 3, 0.05  # replies in a row that took no token then, and their part of all
 SAME_SLOT_S = 0.005  # by which a shard may misjudge the calendar's clock
 STALL_S, STALLED_PART = 1.0, 0.25  # if more replies are late, the router is slow
 NATS = 12.0  # by which a limit must be likelier than misses at random
@@ -176,8 +177,9 @@ def _fit(
     replies_before: Rows = np.cumsum(~missed) - ~missed
     in_use = _in_use(probes, replies_before, kind, rates)
     most = in_use[:, ~missed].max(axis=1)
-    # By rate, jitter and probe.
-    is_empty = in_use[:, None] > (most[:, None] - rates[:, None] * JITTERS_S)[..., None] + 1e-6
+    usually = np.quantile(in_use[:, ~missed], 1 - STRAY_PART, axis=1, method="higher")
+    depths = np.c_[most[:, None] - rates[:, None] * JITTERS_S, np.maximum(usually, most - STRAYS)]
+    is_empty = in_use[:, None] > depths[..., None] + 1e-6  # by rate, depth and probe
     is_empty &= (most < _largest_burst(rates))[:, None, None]
 
     # Loss may be one vantage's, or come and go, so only the probes beside the misses are compared.
@@ -195,19 +197,19 @@ def _fit(
     holds &= (drops * usual > lost * lucky) & (drops > lucky)
     holds &= is_empty[..., sure].sum(axis=2) >= max(SURE_MISSES, sure.sum() / 2)
     scores = (drops - lucky + (NATS - needed[:, None]) / NATS_PER_MISS) * holds
-    rate, jitter = np.unravel_index(scores.argmax(), scores.shape)
-    if scores[rate, jitter] <= 0:
+    rate, deep = np.unravel_index(scores.argmax(), scores.shape)
+    if scores[rate, deep] <= 0:
         return None
     # While one vantage asks, a limit for each source looks like one for all. Taking the lowest
     # for one for all would cost far more time than the other mistake costs drops.
-    score, is_lowest = scores[rate, jitter], rates[rate] == rates.min()
+    score, is_lowest = scores[rate, deep], rates[rate] == rates.min()
     if kind is Kind.TOTAL and is_lowest and most[rate] > 1:
         score /= 2
     if kind is Kind.SOURCE and not (is_lowest or -0.5 < most[rate] + 1 - LINUX_BURST < 1.5):
         score -= 0.5
     # A few refills cannot tell a common rate from one near it, if both drop as many of the misses.
-    is_alike = np.isclose(rates[rate], rates, NEAR) & (drops.max(axis=1) >= drops[rate, jitter])
-    return float(score), float(rates[is_alike.argmax()]), is_empty[rate, jitter] & missed
+    is_alike = np.isclose(rates[rate], rates, NEAR) & (drops.max(axis=1) >= drops[rate, deep])
+    return float(score), float(rates[is_alike.argmax()]), is_empty[rate, deep] & missed
 
 
 def _crowded_out(
