@@ -14,3 +14,26 @@ Not built: sparing the recheck of a refusal or loop that the census has already 
 One unexplained silence holds the round as long as all 90.
 
 The sample stays a coroutine. It is under 1% of a full-size round's probes, and on no critical path that I saw.
+
+## Repairs at the close
+
+Of 32 calm `small` rounds, three had a repair: one for each 30,000 prefixes. Those ended 74 to 253 s after 98% of their probes, where no other took over 80.
+The coroutines that were waiting, listed every 15 s, gave the depth of one repair:
+
+| step | seconds |
+|---|--:|
+| the census, with its second look and sweeps | 45 |
+| again, if witnesses move the end | 50 to 70 |
+| five last looks, 8 s apart, which began only when all repairs had ended | 32 |
+
+A prefix has two repairs, or three if it has moved, so one can hold a calm round for some five minutes. No rule bounds a chain from one prefix to another.
+
+| change | by itself |
+|---|---|
+| Last looks run beside a repair, and an end's second look does not start them again | drawn rounds with an outage of 75 s: 222 to 194 s, and 190 to 175. A calm one of 600 dark prefixes: 788 rechecks to 727 |
+| A refusal that is found again is tested for a per-packet balancer before it outdates anything | 8 needless repairs in 10 drawn rounds, and now none. It was the cause of one of those three |
+
+The other two: a leader whose end went back and forth between two routers as witnesses were heard, and a loop that three readings gave three last hops. Both are open.
+Not built: hearing appeals before all blocks are mapped, which would take their repairs out of the close.
+
+In one `small` round, 37% of the rechecks tested trees for route changes, 25% were last looks, 11% asked about silences again, 11% about gaps, and 10% refuted strays.

@@ -282,3 +282,10 @@ def test_ends_on_no_rare_branch_are_not_tried_for_one(tmp_path):
     network = drawing.link("fork other edge").set("fork", hashed=Hashed.PACKET).network()
     result = Round(network, network.job(), tmp_path, drawing.names)
     assert sum(row["step"] == "recheck" for row in result.rows("hops")) < 400
+
+
+def test_a_refusal_behind_uneven_branches_outdates_nothing():
+    """By the longer branch, its probe expires at the router that refused it."""
+    drawing = Drawing(4).sites("core fork join edge#", 12, 2, [Fate.UNREACHABLE])
+    network = drawing.link("fork s join").set("fork", hashed=Hashed.PACKET).network()
+    assert not any(Count(network, seed=seed).prober.rows["outdated"] for seed in range(10))

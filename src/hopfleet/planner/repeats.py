@@ -70,12 +70,14 @@ async def try_to_refute(prober: Prober, sent: Sent) -> bool:
 
 
 async def wavers(prober: Prober, sent: Sent, turns: int) -> bool:
-    """Whether its repeats draw replies from several routers, as behind a per-packet balancer."""
-    heard: set[Address | None] = set()
+    """Whether its repeats draw several different replies, as behind a per-packet balancer."""
+    heard: set[tuple[Address, Outcome]] = set()
     for _ in range(turns // WAVE):
-        footprint = [(each, 0.9) for each in heard] or [(sent.responder, 0.6)]
+        footprint: Footprint = [(each, 0.9) for each, _ in heard]
+        footprint = footprint or [(sent.responder, 0.6)]
         wave = (repeat(prober, sent, footprint, "wavering") for _ in range(WAVE))
-        heard.update(k.responder for k in await prober.tasks.gather(wave) if k and k.responder)
+        results = await prober.tasks.gather(wave)
+        heard.update((k.responder, k.outcome) for k in results if k and k.responder)
         if len(heard) > 1:
             return True
     return False

@@ -214,6 +214,7 @@ class Survey:
             await self._strays.ask_again()  # which those may have drawn
             await self._neighbours.work.finish()
             while self._is_repairing:
+                self.census.closing.begin(READ_S)  # or their looks would all follow the repair
                 await self._prober.sleep(constants.REPRICE_S)
                 await self._read_now()
 

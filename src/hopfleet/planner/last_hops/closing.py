@@ -64,11 +64,15 @@ class Closing:
         last_hop = octets(to_numpy(repeats["last_hop"])).view("<u4").T
         kind = hashed(self._context.job.targets.asn[prefix], ending, *last_hop)
         # One that is found again has been known for as long as before.
-        is_new = to_numpy(repeats["since"].is_valid()) & (kind != self._kind[prefix])
+        is_found = to_numpy(repeats["since"].is_valid())
+        is_new = is_found & (kind != self._kind[prefix])
         self._since[prefix[is_new]] = to_numpy(repeats["since"].filter(is_new))
+        # That an end has lasted is no news to the looks that have begun meanwhile.
+        self._is_open[prefix[is_found | (kind != self._kind[prefix])]] = True
         repeats = repeats.take(rows := last_rows(prefix))
         prefix = prefix[rows]
-        self._is_open[prefix], self._kind[prefix] = ending[rows] != Ending.REACHED, kind[rows]
+        self._is_open[prefix] &= ending[rows] != Ending.REACHED
+        self._kind[prefix] = kind[rows]
         self._flow[prefix], self._hop[prefix] = repeats["flow"], repeats["hop_limit"]
         coded = repeats["responder"].combine_chunks().dictionary_encode()
         ids = self._prober.addresses.ids(coded.dictionary.to_pylist())

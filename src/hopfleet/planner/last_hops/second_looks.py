@@ -121,8 +121,8 @@ class SecondLooks:
 
     async def _outdate(self, prefix: int, vantage: int, repeat: Repeat, change: Result) -> None:
         """Void the prefix's results up to the change, unless a limit or a balancer explains it."""
+        now = self.young.get(prefix) or self._context.ends.get(prefix)
         if change.responder is None:
-            now = self.young.get(prefix) or self._context.ends.get(prefix)
             if (
                 not now
                 or self._are_alike(repeat, now)
@@ -131,7 +131,7 @@ class SecondLooks:
                 return
             if repeat.is_refusal and self._are_alike(replace(repeat, ending=Ending.DARK), now):
                 return  # it may have been lost; `Refusals` asks once the router is at rest
-        elif repeat.is_silence:
+        elif repeat.is_silence or (repeat.is_refusal and now and self._are_alike(repeat, now)):
             probe = vantage, prefix, Purpose.SAMPLE, change.method, change.target, change.flow
             sent = Sent(*probe, change.hop_limit, change.responder, change.time, 0.0)
             # Once some route has changed, that is likelier than a rare branch.
