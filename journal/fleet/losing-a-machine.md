@@ -29,16 +29,17 @@ In a test's hour with a failure every minute, it causes at most 5 takeovers.
 
 ## Figures
 
-`python -m bench.machines` on loopback, `small` seed 41 with 6 shards, three replicas on etcd and two workers, all on two busy cores. One run, before the third and last remedies.
+`python -m bench.machines` on loopback, `small` with 6 shards, three replicas on etcd and two workers, all on two busy cores. One run a seed; 41 lacked the third and last remedies.
 Each machine's processes were frozen for 20 s, and then killed and started again.
 
-| machine | no probe for |
-|---|--:|
-| the keeper's | 4.8 s |
-| the leader's | under 2 s |
-| the next keeper's | 4.1 s |
+| no probe for | seed 41 | seed 42 |
+|---|--:|--:|
+| the keeper's machine | 4.8 s | 3.7 s |
+| the leader's | under 2 s | under 2 s |
+| the next keeper's | 4.1 s | 6.2 s |
 
-The round took 398 s and passed every gate. Its map had all 285,064 confirmed results.
+The rounds took 398 and 380 s, and passed every gate. Their maps had all 285,064 and 249,590 confirmed results.
+In the second, the keeper also left a crowded replica when its old machine was back, which cost 3.7 s.
 
 ## What is left
 
