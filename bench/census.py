@@ -2,7 +2,8 @@
 
     PYTHONHASHSEED=0 python -m bench.census 30k --seed 2 --profile field
 
-It takes the cases of `bench.anatomy`, and exits 1 if a last hop, distance or ending is false.
+It takes the cases of `bench.anatomy`, and counts the probes by purpose and by ending.
+It exits 1 if a last hop, distance or ending is false.
 """
 
 import sys

@@ -39,6 +39,7 @@ Each entry gives a problem, the options that were tried, and their figures at th
 - [Evidence that a router's prefixes share](last-hops/pooling-by-router.md)
 - [The census's waits in a small round](last-hops/waits-in-a-small-round.md)
 - [What the census spends, and its longest waits](last-hops/what-the-census-spends.md)
+- [Where the census's probes go, and what can be spared](last-hops/counting-the-census.md)
 - [Rejected ideas](rejected/last-hops.md)
 
 ## Paths and links
