@@ -190,6 +190,13 @@ def test_where_routers_are_tight_another_drops_few_and_a_fast_one_earns_its_shar
     assert sum(at < 2 for at in asked) < 30 and sum(25 < at < 27 for at in asked) > 90
 
 
+def test_so_does_one_behind_a_lossy_link():
+    (counter := among_tight_routers(Kind.TOTAL, 10)).calendar.credit({ROUTER: 1})
+    asked = []
+    ask(40, lambda at, *_: asked.append(at) or len(asked) % 25, counter)
+    assert sum(35 < at < 37 for at in asked) > 90
+
+
 def test_a_router_in_the_place_of_tight_ones_is_not_slowed():
     counter, others = new_counter(), (PIECE, address(102))
     counter.calendar.routers.host(dict.fromkeys(others, ROUTER))

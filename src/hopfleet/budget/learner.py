@@ -28,6 +28,7 @@ BACKLOG_S = 300.0  # that brings a trial forward
 REFIT_S = 4.0  # after which late replies and stalls have shown
 PEAK_MARGIN = 1.3
 SETBACK = 20  # of the replies by which a router earns its share where some are tight, for a miss
+YOUNG_REPLIES = 150  # after which a miss counts ever less, or common loss would undo all it earns
 RESTORED_PATIENCE = 200  # at least
 TESTED_PATIENCE_S = 120  # for a limit that only a test has shown, whose rate is rough
 SHARED = 1.6  # times one's share, for all pieces with one limit that may be one router
@@ -106,7 +107,8 @@ class Learner:
         for miss in filter(self.policers.take, misses):
             self._missed[(router := self._router(miss[0])).identity] += 1
             if self._routers.is_wary and 0 < router.pushed < PUSHED_REPLIES:
-                router.pushed = max(router.pushed - SETBACK, 0)
+                setback = SETBACK * YOUNG_REPLIES / max(router.replies, YOUNG_REPLIES)
+                router.pushed = max(router.pushed - setback, 0)
                 self._routers.review(router)
             self._pools.take(miss)
             if self._misses.add(miss):
