@@ -37,3 +37,5 @@ The other two: a leader whose end went back and forth between two routers as wit
 Not built: hearing appeals before all blocks are mapped, which would take their repairs out of the close.
 
 In one `small` round, 37% of the rechecks tested trees for route changes, 25% were last looks, 11% asked about silences again, 11% about gaps, and 10% refuted strays.
+
+Testing a refusal with the 224 probes that a silent end gets took 330 s where refusals come late, so it gets 8. The tries for a rare branch go in 7 growing waves, where 36 equal ones held one round for 50 s. That was not measured alone.

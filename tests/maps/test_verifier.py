@@ -8,7 +8,6 @@ from hopfleet.core.probes import Outcome
 from hopfleet.evidence.ends import Basis
 from hopfleet.maps import render
 from hopfleet.maps.explain import detailed_route
-from tests.support.known import known_issue
 from tests.support.maps import Sketch, ip, path_of, prefix
 
 
@@ -151,7 +150,6 @@ def test_nor_is_one_that_another_vantage_has_gone_round(tmp_path, for_s, reason)
     assert ends_of(tmp_path)[0][0] == reason
 
 
-@known_issue("A loop that comes and goes")
 def test_a_loop_that_comes_and_goes_before_a_lasting_one_is_no_end(tmp_path):
     sketch = Sketch(1)
     for turn, path in enumerate([[1, 2, 3, 4, 5, 4, 5], [1, 2, 3, 2, 3, 2, 3]] * 2):

@@ -89,6 +89,14 @@ def test_silent_routers_follow_the_outage(disturb, kind):
     check(Count(network))
 
 
+@pytest.mark.parametrize(("at_s", "for_s"), [(0.5, 1), (0.5, 2), (3, 1), (4, 1)])
+def test_a_loop_that_passes_while_it_is_read_is_not_taken_for_loss(disturb, at_s, for_s):
+    network = sites().network()
+    disturb(network, "loop", range(24), 4, at_s, for_s)
+    check(count := Count(network))
+    assert count.prober.now < 350
+
+
 def as_one_origin(drawing):
     network = drawing.network()
     network.routes["asn"] = network.routes["asn"][0]

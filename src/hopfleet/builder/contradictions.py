@@ -98,8 +98,10 @@ class Contradictions:
         comes_back = flows.come_back()
         goes_round, key = is_other & comes_back, ix.pair_key(prefix, address)
         loops_there = np.isin(flow, flow[comes_back & is_last])
-        is_one_loop = loops_there & ~np.isin(flow, flow[flows.have_switched()])
-        is_member = is_loop & (is_one_loop | ~(is_outdated := self._outdated.covers(hops)))
+        # A flow whose route has changed may have gone round two loops.
+        has_switched = np.isin(flow, flow[flows.have_switched()])
+        is_current = ~(is_outdated := self._outdated.covers(hops))
+        is_member = is_loop & np.where(has_switched, is_current & wavers, is_current | loops_there)
         is_known = np.where(goes_round, is_member, flows.past <= 0)
         is_known &= is_other
         beside = ix.pair_key(self._last_ids[prefix], address)

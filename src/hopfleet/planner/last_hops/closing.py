@@ -21,6 +21,7 @@ from hopfleet.evidence.ends import End
 from hopfleet.planner import constants
 from hopfleet.planner.last_hops.asker import Context
 from hopfleet.planner.last_hops.view import REFUSAL_S
+from hopfleet.planner.last_hops.waves import doubling
 from hopfleet.planner.loss import copies, silences_against
 from hopfleet.planner.probing import Flow
 from hopfleet.planner.repeats import WAVE, Sent, count_losses, repeat
@@ -215,10 +216,10 @@ class Closing:
         if await self._is_usual(flow, end.hop, end.last_hop):
             return
         hops, heard = range(end.hop + 1, end.hop + 2 + constants.SHORT_LOOK), list[Result]()
-        for _ in range(constants.RAREST_BRANCH_TRIES // WAVE):
+        for wave in doubling(constants.RAREST_BRANCH_TRIES, WAVE):
             if end.vantage not in prober.alive:
                 return
-            asks = [prober.probe(flow, hop, [], (RECHECK, "rare")) for hop in [*hops] * WAVE]
+            asks = [prober.probe(flow, hop, [], (RECHECK, "rare")) for _ in wave for hop in hops]
             results = [await each for each in asks]
             heard += [each for each in results if each and each.outcome is Outcome.TIME_EXCEEDED]
             if None in results or len(heard) >= outages.REFUTING:

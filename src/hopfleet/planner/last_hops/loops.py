@@ -9,10 +9,11 @@ from hopfleet.core.tasks import Future
 from hopfleet.evidence.loops import SHORTEST_TURN
 from hopfleet.evidence.trace import WayBack
 from hopfleet.planner import constants
-from hopfleet.planner.last_hops.asker import Asker
+from hopfleet.planner.last_hops.asker import Asker, Unheard
 from hopfleet.planner.last_hops.fickle_loops import read_fickle, sample
 from hopfleet.planner.last_hops.first_turn import earlier_flow
 from hopfleet.planner.last_hops.trace import Trace
+from hopfleet.planner.last_hops.waves import doubling
 from hopfleet.planner.last_hops.way_back import is_second_turn, way_back
 from hopfleet.planner.loss import silences_against
 
@@ -261,7 +262,19 @@ class Loops:
             tries = max(constants.MOST_TRIES, silences_against(chance))
         elif not expected and (heard := [each for each in trace.routers if each > hop]):
             tries = max(tries, silences_against(trace.returning(*heard)))
-        return expected, await self._router(trace, hop, expected, tries)
+        found = await self._router(trace, hop, expected, min(tries, constants.MOST_TRIES))
+        if not found and constants.MOST_TRIES <= trace.misses.get(hop, 0) < tries:
+            for further in sorted(each for each in trace.routers if each > hop)[:1]:
+                await self._hear_again(trace, further, tries)
+        return expected, found or await self._router(trace, hop, expected, tries)
+
+    async def _hear_again(self, trace: Trace, hop: int, tries: int) -> None:
+        """A loop that has passed leaves as many silences as heavy loss, and no reply at all."""
+        asks = [(hop, [(trace.routers[hop], trace.returning(hop))])]
+        for wave in doubling(tries, constants.HOST_TRIES):
+            if any(k.responder for k in await self._asker.ask_of(trace, asks * len(wave), "loop")):
+                return
+        raise Unheard
 
     async def _router(
         self, trace: Trace, hop: int, expected: Address | None, tries: int = 0

@@ -136,7 +136,9 @@ class SecondLooks:
             sent = Sent(*probe, change.hop_limit, change.responder, change.time, 0.0)
             # Once some route has changed, that is likelier than a rare branch.
             turns = constants.PROOF_TURNS if self._context.has_changed else RARE_WAY_TURNS
+            if repeat.is_refusal:  # each wave may wait for neighbour discovery
+                turns = constants.HOST_TRIES
             if await wavers(self._prober, sent, turns):
                 return
-            self._context.has_changed = True
+            self._context.has_changed |= repeat.is_silence
         self._prober.note("outdated", prefix, change.id)
