@@ -6,6 +6,7 @@ A map of 175 links lacked one side of a diamond in its last network, and so miss
 
 A new arc's search stopped at a 3% chance of missing one more link. That suits a bundle. Beside a lone link a whole branch is lost, and near the last hops no later tree comes by.
 So an arc's first search now sends nine flows at an idle router, and misses one diamond in 512. `tests/planner/test_search.py` has it.
+That cost eleven tiny rounds 3% more probes. They lacked one link in all, before and after, so they cannot show the gain.
 
 ## What failed
 

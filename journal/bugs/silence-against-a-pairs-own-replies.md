@@ -27,7 +27,8 @@ Only the reader changed, so stored maps gain too. Each row is that change alone,
 The fourth row is aimed at large maps, where 2.6% of the paths have such an unplaced silence and 1 in 200 of those is untrue. Its flanks can be right only if branches of two lengths are listed.
 
 Those figures are of a first form, which cost two drawn networks 27 and 2 points. It let any stranger void all that the steps place, and took an open branch for one without a silence.
-Now the steps from the pair's last reply before a silence still place it. With all four rows, the worst of four maps loses 0.12 points, and none has a false silence.
+Now the steps from the pair's last reply before a silence still place it. A reply of the listed flow's, right before the silence or after it, answers the doubts of the third and fourth rows.
+Without that, a tiny map lost 5.6 points, and one of 200 vantages 0.25. With it they lose 1.1 and 0.15. The worst of four small maps loses 0.1, and none has a false silence.
 
 A prefix in the wrong class that has no reply near the silence still gets it.
 

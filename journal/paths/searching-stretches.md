@@ -97,3 +97,8 @@ A link that a crowded balancer leaves out is now wrong for the tails as well as 
 | Sixteen times the searches for a way round any next hop | the hubs' load as before: 886 on `hubs` 41 |
 
 Warm rounds still search as cold ones do, since a new link need move no old flow. A way round a hub could be sought one hop past it, without a reply of the hub's. That is untried.
+
+## Sharing a router's first viewers
+
+The look for reply sources sent 4% of a full-size round's probes. Each shard wants twelve vantages to have met each router, so I let one shard's twelve serve all.
+With 200 vantages and four shards that saved 4% of the step, and nothing of the round. Three in four of its replies come from routers that answer from their ingress. It was not kept.

@@ -37,6 +37,12 @@ def test_a_silence_that_no_result_places_hides_no_other_branchs_router(tmp_path)
     assert path_of(forked(SHORT, LONG).build(tmp_path), 1, 1) == EARLY.replace("*", "?")
 
 
+def test_a_later_reply_at_the_listed_flows_distance_bears_a_silence_out(tmp_path):
+    sketch = forked(SHORT, LONG)
+    sketch.hop(1, 0, 6, 7)
+    assert path_of(sketch.build(tmp_path), 1, 1) == EARLY
+
+
 def test_the_list_follows_the_branch_that_the_pairs_own_flows_took(tmp_path):
     """The prefix may be of a class that has only that one."""
     sketch = forked(SHORT, LONG)

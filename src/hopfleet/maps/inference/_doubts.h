@@ -160,6 +160,19 @@ static Columns unheard(const Listing *path) {
     return found;
 }
 
+/* The silences whose distance is borne out, as the listed flow's router right before them or a later
+   one has answered at its hop. */
+static Columns spanned(const Listing *path, List heard) {
+    const Index *ix = path->p->ix;
+    Columns found = 0;
+    EACH(met, heard) {
+        Id cell = path->cells->at[HIGH(met)];
+        if (cell >= 0 && node_of(ix, cell) == node_of(ix, LOW(met)))
+            found |= span(0, run_at(path->cells, HIGH(met) + 1).stop);
+    }
+    return found;
+}
+
 /* The silences that may have been an outage's. */
 static Columns unsettled(const Index *ix, const Cells *cells) {
     Columns found = 0;
@@ -175,9 +188,9 @@ typedef struct {
     Columns met, placed, doubted;
 } Silences;
 
-/* A silence stands where the vantage's results place one. Elsewhere all known branches must be silent
-   there, it must be as right as the hop before it or the hop after, and none of those results may
-   speak against the path. */
+/* A silence stands where the vantage's results place one. Elsewhere it must be as right as the hop
+   before it or the hop after, and none of those results may speak against the path. If a known branch
+   answers there, they must bear out the listed flow's length. */
 static Silences judge_silences(const Listing *path, const Results results[3]) {
     const Results *own = &results[OWN], *tree = &results[TREE], *base = &results[BASE];
     Columns silent = 0, dead = 0, missed = 0, answered = 0, bypassed = 0, grafted = 0;
@@ -208,7 +221,7 @@ static Silences judge_silences(const Listing *path, const Results results[3]) {
     Columns sure = first & (own->placed | (likely_silences(own, fitting) & inner));
     /* A pair may have left its tree's steps since an earlier reply. */
     if (sure & against) sure &= ~against | own->shown | silences_next(path->p, own->heard);
-    against |= own->avoided;
+    against |= own->avoided & ~spanned(path, own->heard);
     if (dead && (path->p->tree == path->p->own || unheard(path) & unreached))
         against |= dead & unreached;
     sure &= ~(dead & unreached);
@@ -224,8 +237,10 @@ static Silences judge_silences(const Listing *path, const Results results[3]) {
     Columns doubted = silent & ~sure & from_on(1); /* the builder has judged the gateway */
     /* A flow may have ended there, unless the pair has met a later router just where expected. */
     dead &= from_on(run_at(path->cells, furthest_hop(fitting)).stop);
+    Columns hiding = doubted & path->hiding;
+    for (int n = OWN; n <= BASE && hiding; n++) hiding &= ~spanned(path, results[n].heard);
     if (doubted && !is_shifted(path, tree->heard) && !is_shifted(path, base->heard))
-        doubted &= against | disputed(path) | dead | ~path->planned | path->hiding |
+        doubted &= against | disputed(path) | dead | ~path->planned | hiding |
                    (bypassed & rivalled(path, path->listed));
     return (Silences){missed & first, placed, doubted | contested};
 }
