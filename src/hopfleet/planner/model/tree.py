@@ -59,6 +59,14 @@ def network_of(interface: Interface) -> bytes:
     return interface.address[: constants.NETWORK_BYTES]
 
 
+@dataclass(slots=True)
+class _Passers:
+    """The answers of `Tree.passing`. With a router's, it has those of all routers before it."""
+
+    basis: object = None
+    known: dict[Node, int] = field(default_factory=dict)
+
+
 class Tree:
     """Toward `prefix`, which is also its id, and whose last hop is `goal`.
 
@@ -107,8 +115,7 @@ class Tree:
         self._before: dict[Node, list[Arc]] = {}
         self._steps: dict[Arc, tuple[Link, Evidence]] = {}
         self._sightings: dict[Interface, list[Place]] = {}
-        self._passers: dict[Node, int] = {}  # of each, and so of all routers before it
-        self._passers_rest_on: object = None
+        self._passers = _Passers()
 
     def clear(self) -> None:
         """Forget every step, as after a route change."""
@@ -295,22 +302,23 @@ class Tree:
         """A bit for each vantage whose flows may pass a router."""
         # Any change of identity may take a tail's ingress to another router.
         basis = self.ingresses, len(self.ingresses), self.base and len(self._graph.moves)
-        if basis != self._passers_rest_on:
-            self._passers, self._passers_rest_on = {}, basis
+        if basis != self._passers.basis:
+            self._passers = _Passers(basis)
         return self._passing(node, 0)
 
     def forget_passers(self) -> None:
         """They take memory, and are seldom wanted once it is written."""
-        self._passers = {}
+        self._passers = _Passers()
 
     def _forget_passers_from(self, node: Node) -> None:
-        stack = [node] if self._passers else []
+        known = self._passers.known
+        stack = [node] if known else []
         while stack:
-            if self._passers.pop(node := stack.pop(), None) is not None:
+            if known.pop(node := stack.pop(), None) is not None:
                 stack += [arc.far for arc in self.next.get(node, ())]
 
     def _passing(self, node: Node, hops: int) -> int:
-        known = self._passers
+        known = self._passers.known
         if (vantages := known.get(node)) is not None or hops >= constants.LONGEST_PATH:
             return vantages or 0
         known[node] = vantages = 0
