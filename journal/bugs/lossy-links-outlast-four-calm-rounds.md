@@ -40,4 +40,4 @@ The last two errors are one prefix, where 2% of the second turn's replies came b
 - Waiting for a third turn wherever a router was met twice cost 3,000 to 4,400 probes behind a per-packet balancer. Both hops are now sampled first.
 - Sixteen silences before a target that answers were too few where two thirds of the replies are lost, and were asked only if a loss had been noticed: 4 of 40 drawn rounds had a false last hop. The target is now asked eight times, and its share of replies sets the silences. None of 60 had.
 - With each prefix owed all its silences by one vantage, a single lost repeat in 33 put a whole last hop's ends in doubt. The second opinion and the last look now count.
-- A loop that passed while it was read looked like heavy loss, and each of its hops got 144 probes: up to 737 s for a census, where it had been 211. After 16 silences a further hop must now answer again, or the trace starts anew. That gives 248 s, and one of 240 lossy loops was then called dark.
+- A loop that passed while it was read looked like heavy loss, and each of its hops got 144 probes: up to 737 s for a census, where it had been 211. After 16 silences the loop must now answer again, or the trace starts anew. That gives 311 s. Asking the next hop that had answered gave 248 s, but a lucky far reply seldom came again, so it is the nearest that has come round. One of 600 loops was then called dark, on 100 seeds of which 60 were new.

@@ -264,12 +264,14 @@ class Loops:
             tries = max(tries, silences_against(trace.returning(*heard)))
         found = await self._router(trace, hop, expected, min(tries, constants.MOST_TRIES))
         if not found and constants.MOST_TRIES <= trace.misses.get(hop, 0) < tries:
-            for further in sorted(each for each in trace.routers if each > hop)[:1]:
-                await self._hear_again(trace, further, tries)
+            await self._hear_again(trace, tries)
         return expected, found or await self._router(trace, hop, expected, tries)
 
-    async def _hear_again(self, trace: Trace, hop: int, tries: int) -> None:
-        """A loop that has passed leaves as many silences as heavy loss, and no reply at all."""
+    async def _hear_again(self, trace: Trace, tries: int) -> None:
+        """The nearest router that has come round. A loop that has passed leaves as many silences
+        as heavy loss, and no reply at all."""
+        firsts = {router: hop for hop, router in sorted(trace.routers.items(), reverse=True)}
+        hop = min(trace.routers.keys() - firsts.values(), default=trace.top)
         asks = [(hop, [(trace.routers[hop], trace.returning(hop))])]
         for wave in doubling(tries, constants.HOST_TRIES):
             if any(k.responder for k in await self._asker.ask_of(trace, asks * len(wave), "loop")):
