@@ -3,9 +3,7 @@
 import asyncio
 
 import pytest
-from msgspec.structs import replace
 
-from hopfleet.coordinator import catalogue
 from hopfleet.coordinator.catalogue import Catalogue
 from hopfleet.core.errors import InputError
 from hopfleet.mapfile.checksums import Damaged
@@ -57,25 +55,6 @@ async def test_a_pruned_map_answers_all_but_its_hops(cluster, tmp_path, monkeypa
         (directory / "links.parquet").unlink()
         with pytest.raises(Damaged):
             check_files(directory)
-
-
-@pytest.mark.parametrize(
-    ("keep_hops", "earlier_release", "left"),
-    [(None, 0, {2, 3}), (3, 0, {1, 2, 3}), (None, 1, {1, 2, 3})],
-)
-async def test_by_default_hops_are_bounded_unless_they_were_promised(
-    cluster, tmp_path, monkeypatch, keep_hops, earlier_release, left
-):
-    async def large(self, version):
-        found = await manifest(self, version)
-        steps = {} if version == earlier_release else found.steps
-        return replace(found, probes=catalogue.KEPT_RESULTS, steps=steps)
-
-    store, manifest = await three_maps(cluster, tmp_path), Catalogue.manifest
-    monkeypatch.setattr(Catalogue, "manifest", large)
-    await Catalogue(store).prune(3, 3, keep_hops)
-    await sweep(monkeypatch)
-    assert with_hops(cluster, 0) == left
 
 
 async def test_a_reader_keeps_the_hops_until_it_is_done(cluster, tmp_path, monkeypatch):

@@ -3,15 +3,11 @@
 from collections.abc import Mapping
 from contextlib import suppress
 from enum import IntEnum
-from itertools import accumulate
 
 import msgspec
 
 from hopfleet.mapfile.manifest import MANIFEST, Manifest
 from hopfleet.store import NotKept, Store
-
-# Without `keep_hops`, the newest maps keep this many hop results in all, which is about 7 GB.
-KEPT_RESULTS, LEAST_WITH_HOPS = 500_000_000, 2
 
 
 class Worth(IntEnum):
@@ -65,22 +61,9 @@ class Catalogue:
         worths = {each: await self._worth(each) for each in await self.versions()}
         kept = worth_keeping(worths, keep_maps)
         await self._store.prune(round, min(kept, default=0), worths.keys() - kept)
-        good = [each for each in sorted(kept) if worths[each] >= Worth.CANCELLED]
-        keep_hops = keep_hops or await self._hops_that_fit(good)
+        good = [version for version, worth in worths.items() if worth >= Worth.CANCELLED]
         if keep_hops and len(good) > keep_hops:
             await self._store.prune_hops(good[-keep_hops])
-
-    async def _hops_that_fit(self, versions: list[int]) -> int | None:
-        """How many of the last keep theirs, if not all. Earlier releases promised to keep all, so
-        nothing goes while one of their maps, which has no `steps`, is among them."""
-        try:
-            manifests = [await self.manifest(each) for each in versions]
-        except (NotKept, msgspec.DecodeError):
-            return None
-        totals = accumulate(each.probes for each in reversed(manifests))
-        fitting = max(sum(total <= KEPT_RESULTS for total in totals), LEAST_WITH_HOPS)
-        is_due = fitting < len(versions) and all(each.steps for each in manifests)
-        return fitting if is_due else None
 
     async def versions(self) -> list[int]:
         return await self._store.versions((await self._store.highest()).version)

@@ -95,7 +95,7 @@ class Origins(msgspec.Struct, frozen=True):
 class Schedule(msgspec.Struct, frozen=True, omit_defaults=True):
     every_s: float  # between the starts of rounds; 0 for only on request
     keep_maps: int
-    keep_hops: int | None = None  # how many of those keep their hop results, if not the default
+    keep_hops: int | None = None  # how many of those keep their hop results, if not all
     at: str | None = None  # HH:MM in UTC, from which they count, in place of the last one's start
 
     def after(self, started: float) -> float:
