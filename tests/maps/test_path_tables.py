@@ -40,9 +40,17 @@ def mirrored(directory):
     return simulate(network, network.job(), directory).map_dir
 
 
+def mirrored_for_one(directory):
+    """That router is on the way out of one vantage."""
+    drawing = Drawing(12, rate=2000, burst=200).sites("core a b edge#", count=2, targets=20)
+    network = drawing.set("up3", quirks=Quirk.AS_DESTINATION).network()
+    return simulate(network, network.job(), directory).map_dir
+
+
 MAPS = {
     "generated": generated,
     "mirrored": mirrored,
+    "mirrored for one": mirrored_for_one,
     "untraced": lambda directory: Sketch().build(directory).directory,
     "first release": lambda directory: unpack(directory, "first") / "map",
     "third release": lambda directory: unpack(directory, "third") / "map",
@@ -102,6 +110,12 @@ def test_pairs_that_were_not_probed_share_a_row(tmp_path):
     for taken, message in (out, "not empty"), (Path("-"), "needs a directory"):
         with pytest.raises(InputError, match=message):
             export(map_, "paths", taken)
+
+
+@pytest.mark.parametrize("map_", ["mirrored for one"], indirect=True)
+def test_a_router_that_shows_one_vantage_each_target_splits_no_class(map_):
+    assert (map_.index.stand_ins.shown == -1).any()
+    assert len(classes.Classes(map_.index, np.arange(12)).sizes) < 10
 
 
 def test_an_id_that_the_map_lacks_is_an_error(tmp_path):

@@ -104,7 +104,8 @@ static PyObject *engine_new(PyTypeObject *type, PyObject *args, PyObject *Py_UNU
     if (!PyArg_ParseTuple(args, "OLO", &source, &highs, &turns_back)) return NULL;
     Engine *self = (Engine *)type->tp_alloc(type, 0);
     Index *columns = self ? &self->columns : NULL;
-    if (self COLUMNS(BIND)) columns->turns_back = Py_NewRef(turns_back);
+    static int made;
+    if (self COLUMNS(BIND)) columns->turns_back = Py_NewRef(turns_back), columns->serial = ++made;
     else Py_CLEAR(self);
     return (PyObject *)self;
 }

@@ -44,6 +44,7 @@ typedef struct {
 #define FIELD(table, name, shift) Column table##_##name;
     COLUMNS(FIELD)
     PyObject *turns_back; /* as in engine.py */
+    int serial;           /* of its engine, from 1 */
 } Index;
 
 /* Calls Python from the work, and returns the truth of its answer. */

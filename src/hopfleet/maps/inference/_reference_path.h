@@ -103,10 +103,25 @@ static bool may_be_one_router(const Index *ix, Id a, Id b) {
     return at(router, a) == at(router, b);
 }
 
-/* Whether the third of three hops in a row may be back at the first one's router. */
+enum { TURN_BITS = 12 };
+
+/* Whether the third of three hops in a row may be back at the first one's router. Each thread
+   remembers the answers, or all would queue for the GIL. */
 static bool turns_back(const Index *ix, const int32_t *hops) {
-    return may_be_one_router(ix, hops[0], hops[2]) &&
-           ask(ix->turns_back, "LLL", hops[0], hops[1], hops[2]);
+    static _Thread_local struct Turn {
+        int32_t hops[3];
+        int serial;
+        bool is_back;
+    } turns[1 << TURN_BITS];
+    if (!may_be_one_router(ix, hops[0], hops[2])) return false;
+    uint32_t hash = 0;
+    for (int n = 0; n < 3; n++) hash = (hash + hops[n]) * 0x9E3779B1;
+    struct Turn *turn = &turns[hash >> (32 - TURN_BITS)];
+    if (turn->serial != ix->serial || memcmp(turn->hops, hops, sizeof turn->hops)) {
+        bool is_back = ask(ix->turns_back, "LLL", hops[0], hops[1], hops[2]);
+        *turn = (struct Turn){{hops[0], hops[1], hops[2]}, ix->serial, is_back};
+    }
+    return turn->is_back;
 }
 
 static bool was_taken(const Index *ix, Id tree, Id node, Id arc) {

@@ -1,7 +1,7 @@
 """All of many pairs' paths, by working out each distinct one once.
 
 A *class* is the targets that the map holds alike. They share a vantage's path, unless that vantage
-probed them.
+probed them, or the path shows their own addresses.
 """
 
 from collections.abc import Callable, Iterator
@@ -14,6 +14,7 @@ from hopfleet.core.arrays import NONE, Array, distinct, hashed, in_threads, inve
 from hopfleet.mapfile import index as ix
 from hopfleet.mapfile.arcs import rows_under
 from hopfleet.maps.inference.engine import Pairs
+from hopfleet.maps.inference.walk import leading_to
 
 PATHS_PER_BATCH = 30_000
 USUAL_PROBERS = 8  # vantages, for each prefix
@@ -50,11 +51,14 @@ class Classes:
         prefixes = np.arange(len(table.key)) if prefixes is None else prefixes
         trees = table.tree[prefixes]
         bases = np.where((trees == NONE) | (table.base[trees] == NONE), trees, table.base[trees])
-        alone = np.where(_may_show_targets(index, trees, bases), prefixes, NONE)
+        holders, mirrored = _mirrored(index)
+        self._mirrored = mirrored[~np.isin(ix.high(mirrored), holders)]
+        alone = np.where(np.isin(trees, holders) | np.isin(bases, holders), prefixes, NONE)
         apart = np.zeros(len(prefixes), int) if apart is None else apart
         traits = alone, apart, table.last_hop[prefixes], table.loops(prefixes), trees, bases
         order = np.lexsort(traits)  # a base's classes in a row read the same rows
         self._members, starts = prefixes[order], run_starts(hashed(*traits)[order])
+        self._trees = trees[order], bases[order]
         self._bounds = np.append(starts, len(order))
         self.sizes = np.diff(self._bounds)
         self.numbers = np.arange(len(starts)).repeat(self.sizes)[inverse(order, len(order))]
@@ -63,6 +67,7 @@ class Classes:
     def most_paths(self) -> int:
         """That there are to work out."""
         alike = len(self._vantages) * len(self.sizes) + len(self._index.replies.key)
+        alike += USUAL_PROBERS * len(self._members) * bool(len(self._mirrored))
         return min(alike, len(self._vantages) * len(self._members))
 
     def map(self, work: Callable[[Batch], T]) -> Iterator[T]:
@@ -77,8 +82,11 @@ class Classes:
 
     def batch(self, classes: slice) -> Batch:
         index, vantages, sizes = self._index, self._vantages, self.sizes[classes]
-        members = self._members[self._bounds[classes.start] : self._bounds[classes.stop]]
-        found = []
+        own = slice(self._bounds[classes.start], self._bounds[classes.stop])
+        members, found = self._members[own], []
+        for trees in self._trees:
+            owners, rows = rows_under(self._mirrored, trees[own])
+            found.append(ix.pair_key(owners, ix.low(self._mirrored[rows])))
         for keys in index.replies.key, index.misses.key, index.dead_ends.key, index.watched.key:
             owners, rows = rows_under(keys, members)
             found.append(ix.pair_key(owners, ix.vantage_of(keys[rows])))
@@ -96,12 +104,15 @@ class Classes:
         )
 
 
-def _may_show_targets(index: ix.Index, trees: Array, bases: Array) -> Array:
-    """Whether each tree's paths may pass a router that answers from the probe's target."""
+def _mirrored(index: ix.Index) -> tuple[Array, Array]:
+    """Where a path passes a router that answers from the probe's target, and so differs for each:
+    the trees in which many do, and the keys (tree, vantage) of the others' crossings that do."""
     mirrors = index.stand_ins.address[np.flatnonzero(index.stand_ins.shown == NONE)]
     if not len(mirrors):
-        return np.zeros(len(trees), bool)
-    if np.isin(ix.low(index.approaches.key), mirrors).any():  # any tree may share an approach
-        return np.ones(len(trees), bool)
+        return np.zeros(0, np.int64), np.zeros(0, np.int64)
+    approaches, crossings = index.approaches, index.crossings
+    passes = leading_to(np.isin(ix.low(approaches.key), mirrors), approaches.previous)
+    keys = crossings.key[passes[crossings.approach]]
+    trees, counts = np.unique(ix.high(keys), return_counts=True)
     holders = ix.high(index.onward.key[np.isin(index.onward.far, mirrors)])
-    return np.isin(trees, holders) | np.isin(bases, holders)
+    return np.append(holders, trees[counts > USUAL_PROBERS]), keys

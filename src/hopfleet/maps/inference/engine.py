@@ -1,5 +1,6 @@
 """The way to the path engine, which is C. Each of its headers builds on the one it includes."""
 
+from collections.abc import Callable
 from dataclasses import replace
 from functools import cache, partial
 from typing import NamedTuple
@@ -26,7 +27,8 @@ class Pairs(NamedTuple):
 def engine_of(index: ix.Index) -> Engine:
     if (engine := _ENGINES.get(index)) is None:
         most_ids = max(map(len, (index.prefixes.key, index.addresses.router, index.bundles.key)))
-        turns_back = cache(partial(_turns_back, replace(index)))  # a copy lets the index be freed
+        copy = replace(index)  # which lets the index be freed
+        turns_back = cache(partial(_turns_back, copy, cache(partial(_sprayed, copy))))
         engine = _ENGINES[index] = Engine(partial(_column, index), most_ids + 2, turns_back)
     return engine
 
@@ -42,7 +44,12 @@ def _column(index: ix.Index, table: str, name: str, is_key: int) -> tuple[object
     return (np.ascontiguousarray(column, np.int64) if is_key else column,)
 
 
-def _turns_back(index: ix.Index, *hops: int) -> bool:
+def _sprayed(index: ix.Index) -> set[int]:
+    """The addresses behind a per-packet balancer."""
+    return {*index.links.far[np.asarray(index.links.doubt) == ix.PER_PACKET].tolist()}
+
+
+def _turns_back(index: ix.Index, sprayed: Callable[[], set[int]], *hops: int) -> bool:
     """Whether a path has come back to a router that seems to be the one of two hops before.
 
     It has if the two hops are the ends of one link, which no flow met in a row. Or the step away
@@ -50,7 +57,7 @@ def _turns_back(index: ix.Index, *hops: int) -> bool:
     """
     links, (first, away, back) = index.links, np.array(hops, np.int32)[:, None]
     is_unproved = arcs_between(index, first, away, np.array(0))[0] == NONE
-    if is_unproved and first[0] in links.far[np.asarray(links.doubt) == ix.PER_PACKET]:
+    if is_unproved and hops[0] in sprayed():
         return True
     was_met = back[0] in links.far[rows_at(links.near, away)[1]]
     return not was_met and share_a_link(*packed(index.addresses.address[np.append(away, back)]))

@@ -69,3 +69,11 @@ def unmask(index: ix.Index, addresses: Array, prefixes: Array) -> Array:
     targets = index.prefixes.address[prefixes[shown == NONE]]
     shown[shown == NONE] = find(index.addresses.address, targets)
     return shown
+
+
+def leading_to(marked: Array, following: Array) -> Array:
+    """Mark every row that leads to a marked one. A last, unmarked row stands for NONE."""
+    marked = np.append(marked, False)
+    while (fresh := marked[following] & ~marked[:-1]).any():
+        marked[:-1] |= fresh
+    return marked

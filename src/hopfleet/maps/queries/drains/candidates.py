@@ -12,7 +12,7 @@ import numpy as np
 
 from hopfleet.core.arrays import NONE, Array, find, spans
 from hopfleet.mapfile import index as ix
-from hopfleet.maps.inference.walk import PAIRS_PER_CHUNK
+from hopfleet.maps.inference.walk import PAIRS_PER_CHUNK, leading_to
 
 Touches: TypeAlias = Callable[[Array, Array], Array]  # whether each step (near, far) does
 
@@ -28,9 +28,9 @@ class Candidates:
         self, index: ix.Index, subject: Touches, members: Array, vantages: int, with_crossed: bool
     ) -> None:
         approaches, onward, self._crossings = index.approaches, index.onward, index.crossings
-        back = _spread(subject(approaches.near, ix.low(approaches.key)), approaches.previous)
+        back = leading_to(subject(approaches.near, ix.low(approaches.key)), approaches.previous)
         steps = subject(ix.low(onward.key), onward.far)
-        ahead = _spread(steps, onward.next)
+        ahead = leading_to(steps, onward.next)
         touch = back[self._crossings.approach] | ahead[self._crossings.step]
         self.crossed = crossed = self._crossings.key[touch]
 
@@ -66,11 +66,3 @@ class Candidates:
             follows = find(self._crossings.key, ix.pair_key(trees, vantages)) == NONE
             kept = follows | (owners >= self._grafts)
             yield vantages[kept], trees[kept], strides[owners[kept]]
-
-
-def _spread(marked: Array, following: Array) -> Array:
-    """Mark every row that leads to a marked one. A last, unmarked row stands for NONE."""
-    marked = np.append(marked, False)
-    while (fresh := marked[following] & ~marked[:-1]).any():
-        marked[:-1] |= fresh
-    return marked
