@@ -26,6 +26,7 @@ from hopfleet.lab.audit.score import Examples
 from hopfleet.lab.emulator import Change, Kind, Network
 from hopfleet.lab.simulator import simulate
 from hopfleet.lab.simulator.watch import Watch
+from hopfleet.mapfile.manifest import read_manifest
 from hopfleet.packets.probes import KEY_BYTES, build, flow_label
 
 LIMIT_S = 180  # within which a lossy link is to be named
@@ -97,7 +98,7 @@ def report(watch: Watch, network: Network, verbose: bool) -> None:
         for it in some * verbose:
             print(f"  {it.confirmed:.0f} {it.kind}: {it.subject} {it.state} {it.loss or ''}")
     load = audit_load(network, counters, listed, listed, False, Examples())
-    rate = load.probes / (counters.ended_s - counters.began_s)
+    rate = load.probes / watch.world.now
     print(f"overruns: {load.overruns}; {load.drops} drops; {rate:.0f} probes/s")
 
 
@@ -130,7 +131,9 @@ def main() -> None:
         if not (map_dir := (options.maps or Path(scratch)) / name / "1").exists():
             simulate(network, job, map_dir, seed=options.seed)
         for trial in options.trials:
-            watch, began = Watch(network, job, map_dir, seed=options.seed), time.process_time()
+            made, began = read_manifest(map_dir), time.process_time()
+            ran_s = made.finished - made.started
+            watch = Watch(network, job, map_dir, seed=options.seed, ran_s=ran_s)
             if trial == "lossy":
                 lose(watch, network, watched_links(network, job, options.last), options)
             while trial != "lossy" and watch.world.now < options.seconds:

@@ -92,7 +92,13 @@ class _Traits(NamedTuple):
 class Routers:
     """Probes advance the network's course, unless the caller brings and advances its own."""
 
-    def __init__(self, network: Network, seed: int = 0, course: Course | None = None) -> None:
+    def __init__(
+        self,
+        network: Network,
+        seed: int = 0,
+        course: Course | None = None,
+        began_s: float = math.inf,
+    ) -> None:
         self._course, self._advances = course or Course(network), course is None
         self._shape = network.shape
         self._addresses = network.addresses.tobytes()
@@ -108,7 +114,7 @@ class Routers:
         self._lowered_mtu: dict[tuple[int, int], float] = {}
         self._diverted: list[tuple[int, float]] = []
         self._now_s = 0.0  # of the latest probe
-        self._began_s = math.inf  # at the first probe
+        self._began_s = began_s  # or at the first probe
         self._due_s = -math.inf
 
     @property

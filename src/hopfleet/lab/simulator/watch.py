@@ -1,5 +1,6 @@
 """A simulated fleet that monitors a network, which the caller changes meanwhile."""
 
+import math
 from array import array
 from functools import partial
 from pathlib import Path
@@ -29,7 +30,10 @@ _TIMES = "last_normal", "first_seen", "confirmed"
 
 
 class Watch:
-    """Between rounds, or `with_round`. `events` are on the world's clock, which starts at 0."""
+    """Between rounds, or `with_round`. `events` are on the world's clock, which starts at 0.
+
+    A network that changes by itself must go on from where its map's round left it, after `ran_s`.
+    """
 
     def __init__(
         self,
@@ -41,8 +45,10 @@ class Watch:
         conditions: Conditions = QUIET,
         with_round: bool = False,
         events: tuple[Event, ...] = (),
+        ran_s: float | None = None,
     ) -> None:
-        self.world, self.routers = World(seed, conditions), Routers(network, seed)
+        began_s = math.inf if ran_s is None else -ran_s
+        self.world, self.routers = World(seed, conditions), Routers(network, seed, None, began_s)
         self.log, self.readings, self.is_paused = EventLog(), list[Reading](), False
         self.log.apply(LogEntry(list(events)))
         self._job, self._began_s = job, 0.0
