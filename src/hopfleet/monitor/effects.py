@@ -127,8 +127,7 @@ class Failure:
         """Whether that wire has lost its flows because they crossed this link too."""
         if loss.last_normal > self.settled_at or loss.has_failed or self._is_sibling(loss):
             return False
-        way_round = self.event.example.after if self.event.example else ()
-        if text(self._baseline.address(loss.far)) in way_round and not loss.sightings:
+        if self._is_on_way_round(loss) and not loss.sightings:
             return False
         passed = {
             each.flow_hop: {id: hop for hop, id in each.ids.items() if id != NONE}
@@ -148,6 +147,16 @@ class Failure:
         if loss.working_siblings - {self._baseline.id(self._far)}:
             return False
         return any(_lies_beside(loss, it, hop) for it in loss.courses for hop in self.crossings(it))
+
+    def _is_on_way_round(self, loss: Loss) -> bool:
+        """Its far router may answer from that address however it is entered."""
+        way_round = self.event.example.after if self.event.example else ()
+        hops = {hop: parse(each) for hop, each in enumerate(way_round) if each}
+        return any(
+            self._wires.may_start(loss.wire, hops.get(hop - 1 - loss.gap))
+            for hop, address in hops.items()
+            if address == self._baseline.address(loss.far)
+        )
 
     def _is_way_back(self, near: Address | None, far: Address) -> bool:
         """After the same router it is another member of a LAN, of which the map may lack most."""
