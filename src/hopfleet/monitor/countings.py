@@ -24,6 +24,7 @@ from hopfleet.planner.probing import Flow
 TURN_S = 1.25  # slower than the one error a second that Linux allows each source
 MOST_OUT = 3  # of one hop's probes; more would only queue for a tight router
 MOST_PART = 0.125  # of a router's rate; four tallies then keep to half of it
+TELLING_PART = 1 / 3  # for a router that alone can tell which link loses
 GAP_TURNS = 28  # in every other of which its silent hops are asked too
 TAIL = 3  # responders
 SECONDS = 12  # flows of each kind that are tried as the second witness
@@ -97,11 +98,14 @@ class Counting:
         self._seconds, self._out = self._draw_seconds(), Counter[int]()
         self.second: Flow | None = None
         self._has_strayed, self._found = False, Hops()
-        ids = {hop: id for hop in way.routers if (id := way.course.ids[hop]) != NONE}
-        self._every = {  # so many turns
-            hop: math.ceil(1 / (MOST_PART * TURN_S * gate.baseline.rate[id]))
-            for hop, id in ids.items()
-        }
+        self._every: dict[int, int] = {}  # so many turns, by hop
+        self.pace(way.routers, MOST_PART)
+
+    def pace(self, hops: Iterable[int], part: float) -> None:
+        """Ask their routers for that part of their rates at most."""
+        for hop in hops:
+            if (id := self._way.course.ids.get(hop, NONE)) != NONE:
+                self._every[hop] = math.ceil(1 / (part * TURN_S * self._baseline.rate[id]))
 
     async def turn(self, hops: Iterable[int], seeks_second: bool = False) -> None:
         """In a new order each time, so that a limit on the way back strikes all alike."""

@@ -3,7 +3,7 @@
 import math
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
-from itertools import count
+from itertools import chain, count
 
 import numpy as np
 from msgspec.structs import replace
@@ -14,7 +14,7 @@ from hopfleet.core.events import Event, Kind
 from hopfleet.evidence.loss import pooled
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import TIGHT_RATE, End
-from hopfleet.monitor.countings import Counting, Strayed, Unhidden, Way
+from hopfleet.monitor.countings import TELLING_PART, Counting, Strayed, Unhidden, Way
 from hopfleet.monitor.courses import Course, Times
 from hopfleet.monitor.impact import Impact
 from hopfleet.monitor.sentinels import Gate, Sentinels
@@ -209,6 +209,7 @@ class Losses:
             is_late = is_last or self._prober.now > times.first_seen + PATIENCE_S
             for each in lossy:
                 self._take(way, each, times, may_doubt=is_late)
+                counting.pace(chain(each[:2], *each.rivals) if each.rivals else (), TELLING_PART)
             named = [way.responders[hop] for it in lossy for hop in (it.far, *dict(it.rivals))]
             pending = self._close(row, tally, named)
             is_told = all(self._event_of(way, each) for each in lossy)
