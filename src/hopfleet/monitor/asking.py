@@ -26,7 +26,10 @@ LOOK = 4  # silent hops that end a trace, once it is as long as the map's
 AWAY_S = 5.0  # for which a vantage is passed over, once it could not send
 SILENT_S = 60.0  # for which one silent hop will do, past a router where a whole trace has ended
 CONTROLS = 6  # probes that tell whether a vantage still hears
-TURNS, HEARD, TURNS_S = 8, 5, 3.0  # controls beside a silence, those that must answer, their time
+# A link that drops two round trips in three gives so many silences in a row once in 17,000 tries.
+SILENCES = 24
+TURNS, AT_A_TURN, TURN_S = 4, 28, 3.0  # in which those are sought
+LAST_ROUTERS = 3  # of a flow, that show whether replies get through meanwhile
 FELLOWS = 32  # prefixes that are tried in place of a blocked one
 MOST_REMEMBERED = 50_000
 
@@ -161,7 +164,9 @@ class Asker:
             last = trace.routers.get(trace.top)
             is_end = end != NONE and baseline.router.item(end) in baseline.routers([last])
             is_silent = self._silent_until.get((origin, last), 0.0) > self._prober.now
-            return asked > trace.top and (is_end or is_silent)
+            # The next hop may be a router that never answers.
+            next_heard = min((hop for hop in guesses if hop > trace.top), default=0)
+            return asked > trace.top and (is_end or (is_silent and asked >= next_heard))
 
         spared = {
             hop
@@ -223,7 +228,7 @@ class Asker:
         """The same flows. Silence is slow to trace, so one that still draws none stays as it is."""
 
         async def trace(it: Course) -> list[Course]:
-            if it.end is End.DARK and not (it.is_refused or it.is_silenced):
+            if it.is_silent and not it.is_silenced:
                 length = max([it.flow_hop.hop, *it.listed.values()])
                 hops = {it.top + 1, *(hop for hop in (length, length + 1) if hop > it.top)}
                 asks = (self.result(it.flow_hop.at(hop), None, PATIENT_S) for hop in hops)
@@ -269,23 +274,62 @@ class Asker:
         results = zip(asked, await self.results(zip(asked, guesses, strict=True)), strict=True)
         return {each: it.responder for each, it in results if it and it.responder}
 
-    async def stays_silent(self, course: Course) -> bool:
-        """Whether nothing answers past its end, while its vantage hears most other replies.
-        A policer there favours no probe, if they come at random times."""
+    async def listen(
+        self, course: Course, asked: Iterator[FlowHop], counts: Callable[[Address], bool] = bool
+    ) -> set[Address] | None:
+        """Who that `counts` answers these probes past its end. None if too few replies get through
+        to tell.
+
+        A silence counts only as far as its last routers are heard just before and after it. A
+        policer or a lossy link on the way there favours no probe, if they come at random times.
+        """
         baseline, at = self._baseline, course.flow_hop.at
         ample = [hop for hop, id in course.ids.items() if id == NONE or not baseline.is_tight[id]]
-        own = {at(hop): course.hops[hop] for hop in ample or course.hops}
-        controls = own or await self._heard_elsewhere(course) or {}
-        further = sorted({course.top + 1, *(h for h in course.listed.values() if h > course.top)})
+        own = {at(hop): course.hops[hop] for hop in (ample or [*course.hops])[-LAST_ROUTERS:]}
+        controls = cycle((own or await self._heard_elsewhere(course) or {}).items())
+        guesses = {hop: baseline.address(id) for id, hop in course.listed.items()} | course.before
+        heard = set[Address]()
 
-        async def is_answered(flow_hop: FlowHop) -> bool:
-            await self._prober.sleep(baseline.flows.random.uniform(0, TURNS_S))
-            result = await self.result(flow_hop, controls.get(flow_hop), PATIENT_S)
-            return bool(result and result.responder and result.outcome is not Outcome.UNREACHABLE)
+        async def hears() -> bool:
+            control = next(controls, None)
+            return bool(control and (it := await self.result(*control)) and it.responder)
 
-        asked = [*islice(cycle(map(at, further)), TURNS), *islice(cycle(controls), TURNS)]
-        answered = await self._prober.tasks.gather(map(is_answered, asked))
-        return not any(answered[:TURNS]) and sum(answered[TURNS:]) >= HEARD
+        async def ask(flow_hop: FlowHop) -> tuple[bool, bool]:
+            await self._prober.sleep(baseline.flows.random.uniform(0, TURN_S))
+            if heard:
+                return False, False
+            before, result = await self._prober.tasks.gather(
+                [hears(), self.result(flow_hop, guesses.get(flow_hop.hop), PATIENT_S)]
+            )
+            if result and result.responder and result.outcome is not Outcome.UNREACHABLE:
+                heard.update(filter(counts, [result.responder]))
+            return bool(result and before), bool(result and not heard and await hears())
+
+        counted = 0
+        for _ in range(TURNS):
+            signs = await self._prober.tasks.gather(map(ask, islice(asked, AT_A_TURN)))
+            counted += min(map(sum, zip(*signs, strict=True)))
+            if heard or counted >= SILENCES:
+                return heard
+        return None
+
+    async def stays_short(self, course: Course) -> bool:
+        """Of a lost one. A refusal or a loop shows that, but silence must be proved."""
+        if not course.is_silent:
+            return True
+        baseline, top = self._baseline, course.top
+        further = {id: hop for id, hop in course.listed.items() if hop > top}
+        ample = [hop for id, hop in further.items() if not baseline.is_tight[id]]
+        asked = cycle(map(course.flow_hop.at, sorted({*(ample or further.values())} or [top + 1])))
+        if not further or max(course.before, default=0) > top:
+            return await self.listen(course, asked) == set()
+        # The round never heard this flow there, so it may always have taken a silent branch.
+        routers = {baseline.identity.item(id) for id in further if not course.meets(id)}
+
+        def is_further(address: Address) -> bool:
+            return not routers.isdisjoint(baseline.identities([address]))
+
+        return await self.listen(course, map(baseline.flows.other, asked), is_further) == set()
 
     async def approach(self, flow_hop: FlowHop, address: Address) -> Approach:
         """Trace a router's own address from the vantage of a flow, around that flow's hop."""

@@ -34,7 +34,10 @@ class Blame:
     ) -> None:
         self._prober, self._asker, self._crossings = gate.prober, asker, crossings
         self._failures, self._sweep, self._acquit = failures, sweep, acquit
-        self._inspections, self._inquests = inspections, Inquests(gate, inspections, sweep)
+        self._inspections, self._inquests = (
+            inspections,
+            Inquests(gate, crossings, inspections, sweep),
+        )
 
     async def explain(self, loss: Loss) -> bool:
         """Whether a link's failure is behind it. That is announced, if it is news."""
@@ -115,9 +118,10 @@ class Blame:
     async def _conclude(self, loss: Loss) -> bool | None:
         """Announce its link, unless a flow crosses it after all."""
         inquiry = self._prober.tasks.spawn(self._inspect(loss))
+        proof = self._prober.tasks.spawn(self._crossings.is_shown_unused(loss.wire, loss.courses))
         crossing = await self._crossings.search(loss.wire, loss.pairs, loss.paths)
         losses, fellows = await inquiry, await self._lost_alike(loss)
-        if crossing or not await self._is_still_lost(loss):
+        if crossing or not (await proof and await self._is_still_lost(loss)):
             self._acquit(loss, crossing)
             return False
         rivals = locating.contenders(loss.rivals or [loss])

@@ -54,6 +54,11 @@ class Course:
         return self.end is End.LOOP
 
     @property
+    def is_silent(self) -> bool:
+        """No reply says how it ends."""
+        return self.end is End.DARK and not self.is_refused
+
+    @property
     def top(self) -> int:
         return max(self.hops, default=0)
 
@@ -98,7 +103,7 @@ class Course:
         """Its prefix's last hop, if it falls silent just before that, and nothing else is amiss."""
         wires, stop = self.wires, self.ids.get(self.top, NONE)
         last = wires.baseline.index.prefixes.last_hop.item(self.flow_hop.prefix)
-        if last == NONE or self.end is not End.DARK or self.is_refused or stop not in self.listed:
+        if last == NONE or not self.is_silent or stop not in self.listed:
             return NONE
         identity = wires.baseline.identity
         is_next = any(identity[it] == identity[last] for it in wires.after(stop))

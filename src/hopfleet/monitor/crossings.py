@@ -1,10 +1,11 @@
 """Confirming: whether any flow still crosses a wire."""
 
 from collections.abc import Iterable, Sequence
-from itertools import cycle, islice
+from itertools import cycle, islice, repeat
 
 from hopfleet.monitor.asking import Asker
 from hopfleet.monitor.baseline import FlowHop
+from hopfleet.monitor.courses import Course
 from hopfleet.monitor.wires import Wires
 from hopfleet.planner.probing import Prober, Unsent
 
@@ -54,6 +55,16 @@ class Crossings:
             ):
                 break
         return []
+
+    async def is_shown_unused(self, wire: int, courses: Sequence[Course]) -> bool:
+        """By these flows, which have left it. If all merely fall silent, its far end's silence
+        must be proved."""
+        if not all(each.is_silent and each.top < each.flow_hop.hop for each in courses):
+            return True
+        far = self._wires.baseline.address(self._wires.far.item(wire))
+        course = max(courses, key=lambda each: each.top - each.flow_hop.hop).at_far_end(wire)
+        heard = await self._asker.listen(course, repeat(course.flow_hop))
+        return heard is not None and far not in heard
 
     async def sighted(self, wire: int) -> list[FlowHop]:
         """Any probe may have met its far end."""

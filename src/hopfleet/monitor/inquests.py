@@ -3,12 +3,14 @@
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 
 from hopfleet.core.tasks import Task
+from hopfleet.monitor.crossings import Crossings
 from hopfleet.monitor.inspections import Inspections
 from hopfleet.monitor.locating import Loss
 from hopfleet.monitor.sentinels import Gate
 
 MOST_ROUTERS = 4  # that are examined for one link
 FIRST_WIRES = 4  # of one, that are checked ahead of the rest
+PROVED = 2  # of those, whose silence must be
 
 
 class Inquests:
@@ -17,10 +19,12 @@ class Inquests:
     def __init__(
         self,
         gate: Gate,
+        crossings: Crossings,
         inspections: Inspections,
         sweep: Callable[[Iterable[int], float], Awaitable[list[Loss]]],
     ) -> None:
         self._gate, self._inspections, self._sweep = gate, inspections, sweep
+        self._crossings = crossings
         self._running: dict[int, Task[list[Loss]]] = {}  # by router
 
     async def dead_router(self, losses: Sequence[Loss]) -> list[Loss]:
@@ -54,5 +58,9 @@ class Inquests:
         is_cut = len({each.routers[0] for each in ways_in if each.is_the_end}) > 1
         sites = [it.site for it in ways_in], [it.site for it in exits]
         if len(living) < 2 or not await self._inspections.is_dead(*sites, is_cut):
+            return []
+        # A lossy link before it takes the flows of all its wires.
+        shown = (self._crossings.is_shown_unused(it.wire, it.courses) for it in ways_in[:PROVED])
+        if not all(await self._gate.prober.tasks.gather(shown)):
             return []
         return sorted(ways_in, key=lambda it: it is not loss) + exits

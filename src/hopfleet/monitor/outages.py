@@ -172,9 +172,9 @@ class Outages:
         after = await self._asker.again(
             it for it in survey.lost + survey.whole if it.flow_hop in edges
         )
-        if is_loss and survey.may_be_policed:
+        if is_loss and not link:  # a failed link's event has had that proof
             after = [
-                it for it in after if it.flow_hop != flow_hop or await self._asker.stays_silent(it)
+                it for it in after if it.flow_hop != flow_hop or await self._asker.stays_short(it)
             ]
         outage.is_in_review = False
         tried = {each.flow_hop: each in survey.lost for each in survey.lost + survey.whole}

@@ -29,13 +29,6 @@ class Survey(NamedTuple):
         lost, whole = ({each.flow_hop.vantage for each in some} for some in self[:2])
         return lost.isdisjoint(whole) and len(lost) > 2 * len(whole)
 
-    @property
-    def may_be_policed(self) -> bool:
-        """All that are lost fall silent, and no two vantages at one router."""
-        stops = {(each.flow_hop.vantage, each.stop) for each in self.lost if each.stop != NONE}
-        is_silent = all(each.end is End.DARK and not each.is_refused for each in self.lost)
-        return is_silent and len(stops) == len({stop for _, stop in stops})
-
 
 class Reach:
     """A pair that has been lost is judged by its witness, since a later map may show the outage."""
@@ -213,7 +206,7 @@ class Reach:
         again = await asker.again(filter(self.is_lost, await self.placed(courses)))
         latest = {each.flow_hop: each for each in courses + again}
         for each in [*latest.values()] * self.was_refused:
-            if each.end is End.DARK and not (each.is_refused or self.is_lost(each)):
+            if each.is_silent and not self.is_lost(each):
                 latest |= {it.flow_hop: it for it in await asker.alone(each.flow_hop)}
         # A host may answer some vantages and not others.
         whole = [
