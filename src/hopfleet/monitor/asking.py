@@ -298,9 +298,9 @@ class Asker:
             await self._prober.sleep(baseline.flows.random.uniform(0, TURN_S))
             if heard:
                 return False, False
-            before, result = await self._prober.tasks.gather(
-                [hears(), self.result(flow_hop, guesses.get(flow_hop.hop), PATIENT_S)]
-            )
+            spawn, guess = self._prober.tasks.spawn, guesses.get(flow_hop.hop)
+            control, asking = spawn(hears()), spawn(self.result(flow_hop, guess, PATIENT_S))
+            before, result = await control, await asking
             if result and result.responder and result.outcome is not Outcome.UNREACHABLE:
                 heard.update(filter(counts, [result.responder]))
             return bool(result and before), bool(result and not heard and await hears())
