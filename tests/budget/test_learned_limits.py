@@ -280,3 +280,15 @@ def test_a_few_stray_replies_do_not_hide_a_bucket():
     replies = np.array([(at, 0, 0, False) for at in sorted(is_answered) if is_answered[at]], PROBE)
     misses = [(at, 0, False, True) for at in times if not is_answered[at]]
     assert explain(replies, misses, 0, {}, 100) == {Kind.TOTAL: 10}
+
+
+def test_misses_that_one_limit_explains_bring_no_other():
+    counter = among_tight_routers(Kind.TOTAL, 10)
+    learner = counter.calendar.learner
+    assert ask(5, limited(Kind.SOURCE, 1, 6), counter, at_once=10) == {Kind.SOURCE: 1}
+    late = [
+        (ROUTER, 0.9 + n / 1000, 0, False, True) for n in range(30)
+    ]  # told after it was learned
+    counter.book([], misses=late)
+    assert learner.missed(router := counter.calendar.routers[ROUTER].router) > 30
+    assert router.limits.rates == {Kind.SOURCE: 1}

@@ -260,6 +260,8 @@ class Learner:
         if router.name or not common or rate <= common:
             return {}
         missed = sorted(at for _, at, _, _, is_sure in self._misses.of(router.addresses) if is_sure)
+        if router.limits and any(each <= common for each in router.limits.rates.values()):
+            missed = [at for at in missed if at > router.limits.shown_at]  # it explains the rest
         if len(missed) < UNEXPLAINED:
             return {}
         answered = np.count_nonzero(self._replies_of(router.addresses)["at"] > missed[-UNEXPLAINED])
