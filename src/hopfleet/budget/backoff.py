@@ -107,14 +107,16 @@ class Backoff:
         self._halvings, self._ends_at = 0, now + 2 * self.period_s + PATIENCE_S
         self.restart(now, rate)
         # Stalls leave long calms too, so a cure must outlast any that came without it.
-        self._calm = _longest_calm(sample, self._is_alike(sample), self.rate)
+        self._calm = _longest_calm(sample, self.rate)
+        self._askers = np.unique(sample.probes["vantage"])
 
     def restart(self, now: float, rate: float) -> None:
         self._began, self.rate = now, max(float(f"{rate:.2g}"), LEAST_RATE)
 
     def verdict(self, sample: Sample, now: float) -> Verdict:
         at, first = sample.probes["at"], self._began + LEASED_S
-        counted = self._is_alike(sample) & (at > first) & (at < now - TOLD_S)
+        is_alike = np.isin(sample.probes["vantage"], self.vantages)
+        counted = is_alike & (at > first) & (at < now - TOLD_S)
         is_over = now > min(self._ends_at, at[counted].max(initial=first) + self._silence_s)
         counted &= np.cumsum(counted & ~sample.missed) > 0
         # What was shut when the test began may open only a period later.
@@ -128,7 +130,8 @@ class Backoff:
         nats = answered * math.log((1 - part / CURE) / (1 - part)) - missed * math.log(CURE)
         if nats >= CURED_NATS and _has_spell(sample.missed[counted]):
             return Verdict.FUTILE  # its worst stretch was picked, so the odds flatter any calm
-        if nats >= CURED_NATS and answered > self._calm and self._spans_a_period(at[counted]):
+        given = np.isin(sample.probes["vantage"], self._askers) & (at > first) & ~sample.missed
+        if nats >= CURED_NATS and given.sum() > self._calm and self._spans_a_period(at[counted]):
             return Verdict.CURED
         if nats <= -FUTILE_NATS and missed + answered >= FEWEST_PROBES:
             if BETTER * missed > self.odds * answered or self._halvings == MOST_HALVINGS:
@@ -137,9 +140,6 @@ class Backoff:
             self.restart(now, self.rate / 2)
             self._halvings += 1
         return Verdict.UNTRIED if is_over else Verdict.OPEN
-
-    def _is_alike(self, sample: Sample) -> Mask:
-        return np.isin(sample.probes["vantage"], self.vantages)
 
     def _spans_a_period(self, at: Reals) -> bool:
         """Without a gap in which another outage could have passed unnoticed."""
@@ -161,11 +161,11 @@ def _has_spell(missed: Mask) -> bool:
     return bool((at[SPELL - 1 :] - at[: 1 - SPELL] <= SPELL).any())
 
 
-def _longest_calm(sample: Sample, counted: Mask, rate: float) -> int:
-    """The most such replies between two misses that came faster than `rate`."""
+def _longest_calm(sample: Sample, rate: float) -> int:
+    """The most replies between two misses that came faster than `rate`."""
     at, calms = sample.probes["at"][~sample.missed], np.cumsum(sample.missed)[~sample.missed]
     is_fast = np.arange(len(at)) - at.searchsorted(at - 1) >= rate
-    return int(np.bincount(calms[is_fast & counted[~sample.missed]]).max(initial=0))
+    return int(np.bincount(calms[is_fast]).max(initial=0))
 
 
 def _answered_rate(at: Reals, missed: Mask) -> float:
