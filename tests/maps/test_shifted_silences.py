@@ -9,6 +9,7 @@ from hopfleet.maps.answers import Hop
 from hopfleet.maps.paths import routes
 from tests.maps.test_branches import measure
 from tests.maps.test_false_branches import graft
+from tests.support.known import known_issue
 from tests.support.maps import Sketch, path_of
 
 SHORT, LONG = [2, 3, None, 6, 7], [2, 20, 3, None, 6, 7]
@@ -137,3 +138,13 @@ def test_a_silence_is_unknown_where_the_pairs_own_way_is_longer_than_any_listed(
     sketch = forked(SHORT, SHORT)
     sketch.hop(0, 1, 8, 7)
     assert path_of(sketch.build(tmp_path), 0, 1) == "1 2 3 ? 6 7 ? ?"
+
+
+@known_issue("A long way that is listed in part")
+def test_replies_by_a_short_way_and_a_long_one_are_not_listed_as_one_flow(tmp_path):
+    """The tree has neither. Router 6 is hop 5 of one flow, and hop 6 of another."""
+    sketch = forked([2, 3, 7], [2, 3, 7])
+    sketch.hop(0, 1, 5, 6)
+    sketch.hop(0, 1, 6, 6, flow=1)
+    sketch.hop(0, 1, 7, 7, flow=1)
+    assert "6! 6!" not in path_of(sketch.build(tmp_path), 0, 1)

@@ -14,7 +14,6 @@ from hopfleet.maps.paths import routes
 from hopfleet.maps.reader import Map
 from hopfleet.planner import constants
 from hopfleet.planner.paths.steps import effort
-from tests.support.known import bounded
 from tests.support.lab import tiny
 from tests.support.released import unpack
 from tests.support.scripted import Round
@@ -131,10 +130,9 @@ def test_an_earlier_releases_map_serves_as_a_forecast(tmp_path, release):
     assert warm.run.failures() == []
 
 
-@bounded("A long way that is listed in part", 2)
-def test_every_long_way_that_a_pair_met_is_listed(tmp_path, most):
+def test_every_long_way_that_a_pair_met_is_listed(tmp_path):
     network, wrong = Network.load(unpack(tmp_path, "first") / "network"), 0
     for seed in range(10):  # most have such a pair
         run = simulate(network, network.job(), tmp_path / str(seed), tmp_path / "map", seed=seed)
         wrong += run.score.paths.accuracy.whole - run.score.paths.accuracy.part
-        assert wrong <= most
+        assert wrong <= 2  # a known issue, which `maps/test_shifted_silences` draws
