@@ -29,9 +29,13 @@ Single runs in virtual time, on seed 920118 at later commits. Waits are those of
 | refusals alone | 56 | | 9,200 |
 | round trips place every address that follows the same one, without refusals | 68 | | 356,000, and the round took 281 s for 215 |
 | refusals, and round trips only for those that lead to one router | | 97 | 13,500 in 140 s |
-| and for those between silences, as built | | 69 | 25,700 in 140 s |
+| and for those between silences | | 69 | 25,700 in 140 s |
+| the same, but nothing follows them there | | 82 | 7,600 in 135 s |
+| only other such addresses follow them, as built | | 65 | 17,900 in 120 s |
 
-A drawn hub of eight egresses peaked at 152 and 168 without a signal, and now at 60 and 72. With a common source it peaked at 69 and 119, and now at 47 and 42.
+While any address could follow an egress, `operators` 762 waited 265,000 s at vicinities, and took 313 s for 279. In a large round such chains would also merge places into accounts too large to guard any.
+
+A drawn hub of eight egresses peaked at 152 and 168 without a signal, and at 54 to 72 under forms of the new rule. With a common source it peaked at 69 and 119, and now at under 50.
 
 ## What is left
 Egresses before silent last hops, behind a router that answers and uneven branches, look like a site's last hops, and only equal hop counts join them. Between silences, a piece joins once its first link is proved.

@@ -20,6 +20,7 @@ class Vicinities:
     def __init__(self, positions: Positions, steps: Steps, sure_votes: int) -> None:
         self._positions, self._steps, self._sure = positions, steps, sure_votes
         self._follows: dict[int, int] = {}
+        self._joined: dict[int, int] = {}  # the vicinities of egresses, for others such
         self._blocks: defaultdict[bytes, array[int]] = defaultdict(lambda: array("q"))
         self._block_of: list[array[int]] = []
 
@@ -32,12 +33,15 @@ class Vicinities:
         """The address that names an identity's vicinity. `near` is from `Positions.near`."""
         for column in columns:
             self._follows.pop(column, None)
+            self._joined.pop(column, None)
         there, is_sure = self._there(position, near[(near[:, None] != columns).all(axis=1)])
-        if is_egress and (position.is_echoed or not there):
-            there += self._beside_egress(columns, position)
         first = min([*columns, *map(self._first, there)])
         if is_sure:  # a few vantages agree by chance, and would chain all places together
             self._follows |= {column: first for column in columns if column != first}
+        if is_egress and (position.is_echoed or not there):
+            beside = self._beside_egress(columns, position)
+            first = min([first, *(self._joined.get(it, self._first(it)) for it in beside)])
+            self._joined |= dict.fromkeys(columns if position.is_echoed else (), first)
         return first
 
     def _first(self, column: int) -> int:
