@@ -33,7 +33,7 @@ Single runs in virtual time, on seed 920118 at later commits. Waits are those of
 | the same, but nothing follows them there | | 82 | 7,600 in 135 s |
 | only other such addresses follow them, as built | | 65 | 17,900 in 120 s |
 
-While any address could follow an egress, `operators` 762 waited 265,000 s at vicinities, and took 313 s for 279. In a large round such chains would also merge places into accounts too large to guard any.
+While any address could follow an egress, `operators` 762 waited 265,000 s at vicinities, and took 313 s for 279. In a large round such chains would also merge places into accounts too large to guard any. As built it waited 8,200 s there, and took 303 s.
 
 A drawn hub of eight egresses peaked at 152 and 168 without a signal, and at 54 to 72 under forms of the new rule. With a common source it peaked at 69 and 119, and now at under 50.
 

@@ -7,7 +7,7 @@ A proof's first wave loses some five replies at a router whose limit is still un
 
 ## Fix
 A wave stops growing once it would give the weight if losses went on as before, and a quarter more for each wave that fell short.
-Six seeds took 319 to 407 s, in virtual time. With a quarter more in every wave, 98 of 100 links were proved at 30% loss, where 99 must be. As built it is 597 of 600, as before.
+Six seeds took 319 to 414 s, in virtual time. With a quarter more in every wave, 98 of 100 links were proved at 30% loss, where 99 must be. As built it is 597 of 600, as before.
 
 ## Test
 The example in `_repeats`, and `test_unlisted_core_is_tight`.
