@@ -15,6 +15,7 @@ import traceback
 from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
 from functools import partial
+from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any, Generic, NamedTuple, NoReturn, TypeVar
 
@@ -35,7 +36,6 @@ R = TypeVar("R")
 
 _BEAT = b"."  # no pickle begins with it
 _FATAL = b"Fatal Python error"  # what faulthandler writes first
-_SIZE_BYTES = 4
 _WORKING = psutil.STATUS_RUNNING, psutil.STATUS_DISK_SLEEP
 _PR_SET_PDEATHSIG = 1
 _PR_SET_CHILD_SUBREAPER = 36
@@ -244,36 +244,41 @@ class Helper(Generic[T, R]):
 
     def __init__(self, name: str, function: Callable[[T], R]) -> None:
         self._name = name
-        self._line, theirs = socket.socketpair()
-        self._streams: tuple[asyncio.StreamReader, asyncio.StreamWriter] | None = None
+        self._line, theirs = multiprocessing.Pipe()
         with theirs:
             self.pid = fork(name, partial(_help, theirs, function), keep=(theirs.fileno(),))
 
     async def call(self, argument: T) -> R:
         """One at a time. Raise Died if the helper dies or freezes, and RuntimeError for a bug."""
-        self._streams = self._streams or await asyncio.open_connection(sock=self._line)
-        reader, writer = self._streams
-        writer.write(pickle.dumps(argument))
-        read = partial(_unless_frozen, self._name, self.pid)
+        # In a thread, since a busy loop would move one socket buffer in each of its turns.
+        loop = asyncio.get_running_loop()
+        reply = loop.run_in_executor(None, self._exchange, pickle.dumps(argument))
         try:
-            size = int.from_bytes(await read(partial(reader.readexactly, _SIZE_BYTES)))
-            answer: R | RuntimeError = pickle.loads(await read(partial(reader.readexactly, size)))
-        except (EOFError, ConnectionError):
+            data = await _unless_frozen(self._name, self.pid, partial(asyncio.shield, reply))
+            answer: R | RuntimeError = pickle.loads(data)
+        except EOFError:
             raise Died(f"{self._name} died") from None
         if isinstance(answer, RuntimeError):
             raise answer
         return answer
 
+    def _exchange(self, order: bytes) -> bytes:
+        """Empty if the helper has died."""
+        with suppress(EOFError, OSError):
+            self._line.send_bytes(order)
+            return self._line.recv_bytes()
+        return b""
 
-def _help(line: socket.socket, function: Callable[[T], R]) -> None:
-    with line.makefile("rb") as orders, suppress(EOFError, ConnectionError):
+
+def _help(line: Connection, function: Callable[[T], R]) -> None:
+    with suppress(EOFError, OSError):
         while True:
-            order = pickle.load(orders)
+            order = line.recv()
             try:
                 answer = pickle.dumps(function(order))
             except Exception:
                 answer = pickle.dumps(RuntimeError(traceback.format_exc()))
-            line.sendall(len(answer).to_bytes(_SIZE_BYTES) + answer)
+            line.send_bytes(answer)
 
 
 def _children_of(pid: int) -> list[int]:
