@@ -19,3 +19,15 @@ None was timed: they differ in what they break.
 | Run it beside a whole round | One duty at a time is what keeps shards, logs and agents' sessions simple. It is refused then |
 
 A limit that only a side round learns stays in its map, and the next whole round learns it again.
+
+## At full size
+One run in virtual time: an origin of 100 prefixes from all 600 vantages of an unchanged `meridian`, beside its whole map. Nobody has looked into where the time goes.
+
+| | |
+|---|--:|
+| the round | 1,740 s, 248,000 probes |
+| `diff` with the whole map, on two cores and under a profiler | 43 s, 5.6 GB |
+| of 60,000 pairs: changed, all by one vantage's `latency`; `unconfirmed` | 96; 23,908 |
+| links called gone | 0 |
+
+Half of that `diff` asks whether the side map would have shown links that it was never sent to.

@@ -53,3 +53,23 @@ Dropping a probe's repeats before the join blamed a router for a link: a proof m
 
 Judging each subject apart misses the pairs whose two ways round are both drained. Judging their union as one marks a router as "before" the subject because it is so for a link
 that the pair never crosses. So a subject has parts, and each pair is judged against the union of those that it crosses. The same parts count every exit of an AS in one pass.
+
+## On a full-size map
+
+A cold `meridian` map has 80,982 classes, and some 65 million distinct paths. The first three figures are from 13 of its 2,147 batches, on one core of a busy machine, and scaled up. None ran whole, nor on 32 cores.
+
+| question | µs a path | core-seconds |
+|---|--:|--:|
+| an exact drain of the busiest router | 18 | 1,200 |
+| of another core router | 26 to 30 | 1,700 to 2,000 |
+| the export of all paths | 50 | 3,300 |
+| `diff` with itself, whole, which finds no cause | | 94, in 79 s on two cores |
+
+Over nine tenths of a drain are in the engine, mostly in growing branches. Nearly every path beyond a core router may have a branch toward it, so the tests that spare a pair spare few.
+
+Two things could make it far slower, though neither was timed at this size:
+
+| cliff | cure | effect |
+|---|---|---|
+| Each path that might turn back asked Python, so threads queued for the GIL | Each thread remembers the answers | 254 calls became 4, for 2,736 paths of a small `internet` map |
+| One router that answers from the probe's target, on any approach, gave each prefix a class: 1.2 billion paths | Only the pairs that pass it get paths of their own | This map has no such router |
