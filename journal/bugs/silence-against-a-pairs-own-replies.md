@@ -32,6 +32,13 @@ Without that, a tiny map lost 5.6 points, and one of 200 vantages 0.25. With it 
 
 A prefix in the wrong class that has no reply near the silence still gets it.
 
+## At full size
+
+A cold `meridian` map from real processes, made before these changes, was read both ways. Paths were 97.96% right before (126,000 random pairs) and 97.87% after (the first 106,000 of them). Neither had a false silence.
+The new reader had none in 414,000 further pairs either, nor at 37,452 unanswered probes where some flow meets a router, which came from over a third of the index's. So this map shows the cost, and no gain.
+
+Of its wrong paths, 0.72 points have only false routers at a hop, 0.65 an `unknown` hop, 0.50 a false router beside true ones, and 0.19 a false ingress. Prefixes in the wrong class make 0.01.
+
 ## Test
 
 `tests/maps/test_shifted_silences.py`. Three older tests had an unplaced silence beside another branch's router. They now give the vantage a reply that places it.
