@@ -21,6 +21,7 @@ Each entry gives a problem, the options that were tried, and their figures at th
 - [An account for all that may lie in one place](budget/vicinities.md)
 - [Learning a limit only from drops](budget/limits-from-drops.md)
 - [Testing a limit by asking less](budget/asking-less.md)
+- [A limit stands only if misses follow the rate](budget/misses-must-follow-the-rate.md)
 - [Where a tight router lies](budget/placing-tight-routers.md)
 - [Tight routers among fast ones](budget/tight-routers-among-fast-ones.md)
 - [Probes that rest on one guess](budget/one-guess-one-trial.md)

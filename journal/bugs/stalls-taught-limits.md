@@ -14,5 +14,5 @@ A dozen misses at a busy router fit some bucket by chance. Each such limit then 
 `tests/budget/test_stalls.py`. No full-size round has been run since.
 
 ## Still open
-With a stall every 6 s in which all replies are lost, about one round in ten still ends with a false limit, after [stricter tests](../budget/misses-must-follow-the-rate.md).
+With a stall every 6 s in which all replies are lost, 2 of 12 rounds on new seeds still ended with a false limit, after [stricter tests](../budget/misses-must-follow-the-rate.md).
 Misses are not yet compared across vantages, which would show that.
