@@ -38,9 +38,10 @@ The profile `internet` with 10 agents, 1,500 prefixes and 400 routers still miss
 |---|---|---|---|
 | 1, tuned on | 4.6% and 1.6% | 4.1% and 1.4%, halfway through the changes | 0 and 4 |
 | 2, tuned on | not run | 3.1% and 1.0%, before the last two changes | 1 after |
-| 3 | 4.1% | 4.6% | 4 and 1 |
+| 3 | 4.1% and 1.0% | 4.6% and 1.8% | 4 and 1 |
 
-So the whole shows no gain there. In seed 3, two routers of 1 a second, each in many pieces, had a quarter of the drops.
+So the whole shows no gain in drops, and the one new seed got worse. Its second map had 3 false limits against 12.
+The "after" of that seed also lets a busy router earn its share despite loss, which was not measured apart. In its first round, two routers of 1 a second, each in many pieces, had a quarter of the drops.
 
 ## What failed
 
