@@ -78,7 +78,8 @@ These machines cannot give a round that counts, unless the emulator gets cores t
 
 ## 400,000 prefixes, after the first cuts
 
-This is the largest round whose phases ended: 600 agents and a fifth of the prefixes, at 46a7f0bc on 20 cores of one machine. [The manual](../../docs/performance.md) has its command and its map's scores.
+It had 600 agents and a fifth of the prefixes, at 46a7f0bc on 20 cores of one machine: `hopfleet demo --size meridian --seed 600417`, with `--set` for `prefixes=400000`, `routers=18000`, `origins=2400`, `transits=300` and `refusing_unused=0.5`.
+Its map, built outside the fleet, had 99.998% of the last hops, 99.75% of the links, 96.6% of the paths and 94.4% of the branches. Overruns were not judged. [A later round](the-first-full-size-pass.md) ran at full size.
 Eleven shards stand for the machines. It ran once. Three tries before it, on the same seed, were stopped:
 
 | try | stopped after | done | what held it |
