@@ -18,6 +18,7 @@ from hopfleet.core.arrays import (
     find,
     first_rows,
     in_pieces,
+    in_threads,
     last_rows,
     to_numpy,
 )
@@ -120,11 +121,23 @@ def with_turn_offs(index: ix.Index) -> ix.Index:
 
 
 def with_further(index: ix.Index, key: Array, far: Array, gap: Array) -> ix.Index:
-    """With steps that it lacks. The first of each key stands."""
-    onward, rows = index.onward, first_rows(key)
+    """With steps that it lacks. The first of each key stands. They are few, so only what has led
+    nowhere is looked up again."""
+    onward, joins, rows = index.onward, index.crossings, first_rows(key)
     at = onward.key.searchsorted(key[rows])
-    columns = zip((onward.key, onward.far, onward.gap), (key, far, gap), strict=True)
-    return with_onward(index, *(np.insert(old, at, new[rows]) for old, new in columns))
+    added = key[rows], far[rows], gap[rows], NONE
+    key, far, gap, stale = in_threads(np.insert, vars(onward).values(), [at] * len(added), added)
+    moved = np.delete(np.arange(len(key) + 1, dtype=np.int32), at + np.arange(len(at)))
+    moved[-1] = NONE  # the last is for NONE
+
+    def among(steps: Array, some: Array, address: Array) -> Array:
+        found, loose = moved.take(steps), np.flatnonzero((steps == NONE) & (address != NONE))
+        found[loose] = find(key, ix.pair_key(ix.high(some[loose]), address[loose]))
+        return found
+
+    onward = ix.Onward(key, far, gap, in_pieces(among, stale, key, far))
+    crossings = replace(joins, step=in_pieces(among, joins.step, joins.key, joins.address))
+    return replace(index, onward=onward, crossings=crossings)
 
 
 def with_onward(index: ix.Index, key: Array, far: Array, gap: Array) -> ix.Index:

@@ -6,7 +6,7 @@ import numpy as np
 
 from hopfleet.builder.branching.steps import last_hops
 from hopfleet.builder.spines import with_further, with_onward
-from hopfleet.core.arrays import NONE, Array, distinct, find
+from hopfleet.core.arrays import NONE, Array, among, distinct, find
 from hopfleet.core.findings import Ending
 from hopfleet.mapfile import index as ix
 from hopfleet.mapfile.arcs import rows_at, rows_under
@@ -61,9 +61,9 @@ def _routers(index: ix.Index, keys: Array) -> Array:
 def _without_steps_into(index: ix.Index, past: Array) -> ix.Index:
     """A walk that comes by another last hop than its tree's goes on, into the target's router."""
     steps = index.onward
-    is_cut = (steps.far != NONE) & np.isin(ix.pair_key(ix.high(steps.key), steps.far), past)
+    is_cut = (steps.far != NONE) & among(ix.pair_key(ix.high(steps.key), steps.far), past)
     far, gap = np.where(is_cut, NONE, steps.far), np.where(is_cut, 0, steps.gap)
-    kept = ~np.isin(steps.key, past)
+    kept = ~among(steps.key, past)
     joins, ways = index.crossings, index.approaches
     ends = [past[:0]]
     rows = np.flatnonzero(np.isin(joins.address, ix.low(past)))
@@ -75,7 +75,8 @@ def _without_steps_into(index: ix.Index, past: Array) -> ix.Index:
         joins.address[rows], joins.approach[rows] = ways.near[way], ways.previous[way]
         joins.hop[rows] -= 1 + ways.gap[way]
         ends.append(ix.pair_key(ix.high(joins.key[rows]), ways.near[way]))
-    new = np.setdiff1d(np.concatenate(ends), np.append(steps.key, past))
+    new = np.setdiff1d(np.concatenate(ends), past)
+    new = new[find(steps.key, new) == NONE]
     index = with_onward(index, steps.key[kept], far[kept], gap[kept])
     return with_further(index, new, np.full(len(new), NONE), np.zeros(len(new), int))
 

@@ -12,6 +12,7 @@ from hopfleet.builder.branching.steps import find_circling
 from hopfleet.core.arrays import (
     NONE,
     Array,
+    among,
     components,
     distinct,
     find,
@@ -31,7 +32,8 @@ def find_wavering(index: ix.Index) -> ix.Wavering:
     circling = find_circling(index)
     circling = ix.pair_key(index.prefixes.tree[ix.high(circling)], ix.low(circling))
     circling = circling[index.prefixes.loops(ix.high(circling))]
-    return ix.Wavering(np.setdiff1d(heard_for(index, ends > 0), circling))
+    heard = heard_for(index, ends > 0)
+    return ix.Wavering(heard[~among(heard, circling)])
 
 
 def find_shortcuts(index: ix.Index) -> ix.Shortcuts:

@@ -10,6 +10,7 @@ import numpy as np
 from hopfleet.core.arrays import (
     NONE,
     Array,
+    among,
     distinct,
     find,
     hashed,
@@ -90,7 +91,7 @@ def find_circling(index: ix.Index) -> Array:
     near = ix.pair_key(toward[far], ix.low(inward[rows]))
     place = ix.pair_key(toward, node[address])
     circles = node[address] == node[prefixes.last_hop[toward]]
-    while (fresh := np.isin(near, place[circles]) & ~circles[far]).any():
+    while (fresh := among(near, place[circles]) & ~circles[far]).any():
         circles[far[fresh]] = True
     return np.compress(circles, heard)
 
@@ -141,7 +142,7 @@ def _taken(
 
     # Where no flow has told, the pair's others do if they have all met one node the hop before.
     entered = ix.pair_key(tree, address)
-    if len(unclear := unclear[~np.isin(entered[unclear], entered[link != NONE])]):
+    if len(unclear := unclear[~among(entered[unclear], entered[link != NONE])]):
         starts, node = run_starts(key), index.nodes.node[address]
         starts = starts[np.minimum.reduceat(node, starts) == np.maximum.reduceat(node, starts)]
         before = find(key[starts], key[unclear] - (1 << 8))
