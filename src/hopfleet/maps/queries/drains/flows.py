@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from hopfleet.core.addresses import Address
-from hopfleet.core.arrays import Array, first_rows
+from hopfleet.core.arrays import Array, first_rows, hashed
 from hopfleet.core.errors import InputError
 from hopfleet.core.maintenance import Place
 from hopfleet.core.probes import MAX_FLOW, Outcome
@@ -58,6 +58,7 @@ def flows_across(
     rows = np.flatnonzero(is_telling[replies.address[: len(replies.flow_key)]])
     rows = chance.choice(rows, min(len(rows), DRAWS * limit), replace=False)
     rows = rows[replies.outcome(rows) == Outcome.TIME_EXCEEDED]
+    rows = rows[np.sort(first_rows(hashed(replies.key[rows] >> 16, replies.flow_key[rows])))]
     firsts = np.sort(first_rows(ix.vantage_of(replies.key[rows])))
     for row in np.append(rows[firsts], rows[:limit])[: 2 * limit].tolist():
         key, flow = replies.key[row : row + 1], replies.flow_key.item(row)
