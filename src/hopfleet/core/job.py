@@ -173,6 +173,7 @@ class Job:
     withdrawn: tuple[tuple[int, Prefix], ...] = ()  # watched from that vantage, but in no target
     blocklist_edition: Edition = field(default_factory=Edition)
     labels: bytes = b""  # as `core.labels` packs them
+    left_out: bytes = b""  # keys of the targets within a side round's that it does not map
 
     def without_targets(self) -> Job:
         """For one shard that only serves others' needs, such as live traces."""

@@ -103,6 +103,7 @@ class Fleet(msgspec.Struct):
     tables: tuple[str, ...] = ()  # those of the index's optional tables that the map has
     withdrawn: tuple[tuple[int, Prefix], ...] = ()
     labels: bytes = b""
+    left_out: bytes = b""
 
 
 @dataclass(frozen=True)
@@ -700,6 +701,7 @@ def write_fleet(map_dir: Path, job: Job) -> None:
         _OPTIONAL,
         job.withdrawn,
         job.labels,
+        job.left_out,
     )
     (map_dir / INDEX).mkdir(exist_ok=True)
     (map_dir / INDEX / FLEET).write_bytes(msgspec.msgpack.encode(fleet))

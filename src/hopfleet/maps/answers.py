@@ -23,6 +23,7 @@ class Source(TypedDict):
 
     map: int
     partial: bool  # its round was cancelled, or an outage left something missing
+    side: str | None  # all that it has, if it is a side map
 
 
 class Support(msgspec.Struct, frozen=True, gc=False):
@@ -109,6 +110,7 @@ class DetailedRoute(msgspec.Struct):
     events: list[Event] = []  # that have touched it since its round began; no part of the map
     map: int = 0
     partial: bool = False
+    side: str | None = None
     events_unknown: bool = False  # no leader has answered, so `events` may lack some
     label: str | None = None  # the watch list's, or else the target's
     vantage_label: str | None = None
@@ -133,6 +135,7 @@ class Neighbourhood(msgspec.Struct):
     outgoing: list[Link]
     map: int = 0
     partial: bool = False
+    side: str | None = None
     aliases: list[str] = []  # further addresses: listed and not seen, or unconfirmed
 
 
@@ -194,6 +197,7 @@ class Traffic(Users):
     doubts: Doubts = msgspec.field(default_factory=Doubts)
     map: int = 0
     partial: bool = False
+    side: str | None = None
 
 
 class Pair(msgspec.Struct):
@@ -239,6 +243,7 @@ class AutonomousSystem(msgspec.Struct):
     pairs_unknown: int = 0  # a part of whose path is unknown, so that any count may lack them
     map: int = 0
     partial: bool = False
+    side: str | None = None
 
 
 class GraphNode(msgspec.Struct):
@@ -269,6 +274,7 @@ class Overview(msgspec.Struct):
     routers: Graph
     map: int = 0
     partial: bool = False
+    side: str | None = None
 
 
 class UnfinishedTarget(msgspec.Struct):
@@ -285,6 +291,7 @@ class Unfinished(msgspec.Struct):
     targets: list[UnfinishedTarget]
     map: int = 0
     partial: bool = False
+    side: str | None = None
 
 
 class Loads(msgspec.Struct):
@@ -296,6 +303,7 @@ class Loads(msgspec.Struct):
     routers: list[Load]  # those that drop or were overrun, and then the busiest
     map: int = 0
     partial: bool = False
+    side: str | None = None
 
 
 class UnseenRouter(msgspec.Struct):
@@ -317,6 +325,7 @@ class VantageWorths(msgspec.Struct):
     vantages: list[VantageWorth]  # those with most of their own first
     map: int = 0
     partial: bool = False
+    side: str | None = None
 
 
 class WatchedPath(msgspec.Struct):
@@ -338,6 +347,7 @@ class Watched(msgspec.Struct):
     paths: list[WatchedPath]
     map: int = 0
     partial: bool = False
+    side: str | None = None
 
 
 class LinkChanges(msgspec.Struct):

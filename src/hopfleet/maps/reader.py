@@ -24,7 +24,7 @@ from hopfleet.core.arrays import (
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Job, Prefix
 from hopfleet.core.labels import Labels
-from hopfleet.core.prefix_table import MASKS, PrefixTable, keys_of
+from hopfleet.core.prefix_table import KEY, MASKS, PrefixTable, keys_of
 from hopfleet.core.pruning import HOPS, PRUNED
 from hopfleet.evidence.sightings import link_key
 from hopfleet.inputs import PairList, parse_prefix
@@ -67,12 +67,14 @@ class Map:
         self.settings, self.watched, self.withdrawn = fleet.settings, fleet.watched, fleet.withdrawn
         self.labels = Labels(fleet.labels)
         self._targets = PrefixTable(self.index.prefixes.key, self.index.prefixes.order)
+        self._left_out = np.frombuffer(fleet.left_out, KEY)
         self.announcements = Announcements(self.index, fleet.origins)
         self.vantage_ids = {vantage.name: n for n, vantage in enumerate(self.vantages)}
 
     @property
     def source(self) -> Source:
-        return Source(map=self.manifest.version, partial=self.manifest.partial)
+        it = self.manifest
+        return Source(map=it.version, partial=it.partial, side=str(it.side) if it.side else None)
 
     @contextmanager
     def _opening(self) -> Iterator[None]:
@@ -130,19 +132,28 @@ class Map:
         """All targets within a prefix, or else the longest that covers it, if one does."""
         prefix = _parsed(text)
         ids = self._targets.within(prefix)
-        ids = ids if len(ids) else self._targets.longest(keys_of([prefix]))
+        ids = ids if len(ids) else self.longest(keys_of([prefix]))
         return np.compress(ids != NONE, ids)
 
     def covering(self, keys: Array) -> Array:
-        ids = self._targets.longest(keys)
+        ids = self.longest(keys)
         if (ids == NONE).any():
             text = prefix_texts(keys[ids == NONE][:1])[0].removesuffix("/128")
-            raise InputError(f"no target of map {self.manifest.version} covers {text}")
+            version, side = self.manifest.version, self.manifest.side
+            if side:
+                raise InputError(f"map {version} is a side map of {side}, and lacks {text}")
+            raise InputError(f"no target of map {version} covers {text}")
         return ids
 
     def longest(self, keys: Array) -> Array:
-        """The longest target that covers each prefix key, or NONE."""
-        return self._targets.longest(keys)
+        """The longest target that covers each prefix key, or NONE. It is that too if the round
+        left out a longer one."""
+        ids = self._targets.longest(keys)
+        if len(self._left_out):
+            others = PrefixTable(self._left_out).longest(keys)
+            # The more specific of two matches has the greater key.
+            ids[(others != NONE) & (self._left_out[others] > self.index.prefixes.key[ids])] = NONE
+        return ids
 
     def exact(self, keys: Array) -> Array:
         """The target with each prefix key, or NONE."""

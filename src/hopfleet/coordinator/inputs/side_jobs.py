@@ -7,7 +7,7 @@ import numpy as np
 from hopfleet.core.arrays import NONE, Array, inverse
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Job, Origins, Targets
-from hopfleet.core.prefix_table import prefix_keys
+from hopfleet.core.prefix_table import MASKS, prefix_keys
 from hopfleet.maps.origins import origins_of
 
 
@@ -50,7 +50,18 @@ def narrowed(job: Job) -> Job:
         watched=tuple((n, ids.item(prefix)) for n, prefix in job.watched if ids[prefix] != NONE),
         withdrawn=(),
         origins=job.origins if job.origins.keys else _as_routes(targets),
+        left_out=_others_within(targets, rows).tobytes(),
     )
+
+
+def _others_within(targets: Targets, rows: Array) -> Array:
+    """Their keys. Those within a prefix follow it in order."""
+    keys = prefix_keys(targets.network, targets.length)
+    lasts = prefix_keys(targets.network[rows] | ~MASKS[targets.length[rows]], 129)
+    ends = np.zeros(len(keys), np.int64)
+    ends[rows] = keys.searchsorted(lasts)
+    is_within = np.maximum.accumulate(ends) > np.arange(len(keys))
+    return np.compress(is_within & (ends == 0), keys)
 
 
 def _origins(job: Job) -> Array:

@@ -38,7 +38,9 @@ class Scope:
         self._both, self._only = both, only
         self.old_targets, self.new_targets = map(self._targets, (both.old, both.new))
         if only.target and not (self.old_targets.any() or self.new_targets.any()):
-            raise InputError(f"neither map has a target in or around {only.target}")
+            sides = [it.map.manifest.version for it in (both.old, both.new) if it.map.manifest.side]
+            which = f"side map {sides[0]} has no" if sides else "neither map has a"
+            raise InputError(f"{which} target in or around {only.target}")
         if only.far and not only.router:
             raise InputError("a link's far end needs a router at its near end")
         self._ends = [self._shared_routers(name) for name in (only.router, only.far) if name]
