@@ -12,6 +12,7 @@ import numpy as np
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.arrays import Array
+from hopfleet.core.findings import LimitKind
 from hopfleet.planner import constants
 from hopfleet.planner.allowance import PREFIX_PROBES
 from hopfleet.planner.model.graph import Arc, Interface, Node
@@ -172,7 +173,7 @@ class Panel:
         self._likely: dict[tuple[Interface, ...], tuple[int, Place]] = {}  # with the first such
         self._routers: dict[tuple[Address, bool], tuple[int, Interface]] = {}
         self._steps: dict[tuple[Interface, int], list[Place]] = {}
-        self._forks: dict[_Fork, Place] = {}
+        self._forks: dict[_Fork, list[Place]] = {}  # which share its prefixes
         self._passers = Counter[_Fork]()  # vantages, by fork
         self._width = 0  # the branches of all forks on the way, inner or not
         self._given: dict[tuple[int, int, Interface], Place] = {}
@@ -222,7 +223,7 @@ class Panel:
                 self._width += len(arcs) * (fork not in self._passers)
                 self._passers[fork] += 1
                 if fork not in self._forks and all(map(self._has, arcs)):
-                    self._forks[fork] = paths.place(hop, arcs[0].links[0].far, arcs)
+                    self._forks[fork] = [paths.place(hop, arcs[0].links[0].far, arcs)]
 
     def at(self, vantage: int, hop: int, likely: Interface) -> Place:
         if (key := (vantage, hop, likely)) not in self._given:
@@ -254,12 +255,18 @@ class Panel:
     @property
     def last(self) -> Place | None:
         """At the last hop, if every prefix is asked at every fork."""
-        lasts = (k for k in self._places if self._tree.ends_at(k.likely[0].node) and not k.beyond)
-        return next(lasts, None) if self._covers_forks else None
+        return next(self._lasts(), None) if self._covers_forks else None
+
+    def _lasts(self) -> Iterator[Place]:
+        return (k for k in self._places if self._tree.ends_at(k.likely[0].node) and not k.beyond)
 
     def fork_at(self, last: Place, ends: Sequence[Interface]) -> None:
+        """Where each source has a budget, all vantages that come the same way share the work."""
+        places, branches = [last], [{each} for each in ends]
+        if self._tracer.prober.learned_rate(last.likely[0].address, LimitKind.SOURCE):
+            places += (k for k in self._lasts() if k is not last and k.usual == last.usual)
         self._passers[fork := frozenset(each.node for each in ends)] = len(self._vantages)
-        self._forks[fork] = replace(last, branches=[{each} for each in ends], flows=LAST_HOP_FLOWS)
+        self._forks[fork] = [replace(k, branches=branches, flows=LAST_HOP_FLOWS) for k in places]
 
     def draw(self, prefixes: Array) -> tuple[Array, list[Place]]:
         """Rows of prefix and place."""
@@ -308,7 +315,8 @@ class Panel:
     def draw_forks(self, prefixes: list[int]) -> Iterator[tuple[int, Place]]:
         """A prefix may lack a branch. That takes many flows to tell, so as a rule few are asked."""
         random, passers = self._tracer.random, sum(self._passers[fork] for fork in self._forks)
-        for fork, place in self._forks.items() if self._part is not Part.OUTER else ():
+        for fork, places in self._forks.items() if self._part is not Part.OUTER else ():
+            place = places[0]
             if self._covers_forks:
                 share = (self._passers[fork] / len(self._vantages)) ** 2
             else:
@@ -316,7 +324,7 @@ class Panel:
                 share *= self._tracer.allows(self._tree, STEP, place.likely[0])
             share = min(share, self._allowance.replies_each(place.likely[0].address))
             count = int(share * len(prefixes) + random.random()) * (not place.is_vain)
-            yield from ((prefix, place) for prefix in random.sample(prefixes, count))
+            yield from ((k, places[k % len(places)]) for k in random.sample(prefixes, count))
 
     def sample(self, count: int) -> list[Place]:
         shares = self._shares(1).tolist() if self._places else []
