@@ -262,7 +262,7 @@ class Panel:
 
     def fork_at(self, last: Place, ends: Sequence[Interface]) -> None:
         """Where each source has a budget, all vantages that come the same way share the work."""
-        places, branches = [last], [{each} for each in ends]
+        places, branches = [last], [set[Answer]([each]) for each in ends]
         if self._tracer.prober.learned_rate(last.likely[0].address, LimitKind.SOURCE):
             places += (k for k in self._lasts() if k is not last and k.usual == last.usual)
         self._passers[fork := frozenset(each.node for each in ends)] = len(self._vantages)
