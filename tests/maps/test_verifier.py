@@ -159,6 +159,16 @@ def test_a_loop_that_comes_and_goes_before_a_lasting_one_is_no_end(tmp_path):
     assert ends_of(tmp_path)[0][0] == "unstable"
 
 
+def test_but_the_lasting_one_is_an_end_once_the_other_has_passed(tmp_path):
+    sketch = Sketch(1)
+    sketch.probe(0, 0, [1, 2, 3, None, None, 2, 3, 2, 3], time=1.7e9)
+    for later in 50, 150:
+        sketch.probe(0, 0, [1, 2, 3, 4, 5, 6, 5, 6, 5], time=1.7e9 + later)
+    sketch.add("ends", 0, Ending.LOOP, 0, 0, 5, 5, Basis.SINGLE)
+    sketch.build(tmp_path)
+    assert ends_of(tmp_path)[0][:2] == (None, ip(5))
+
+
 @pytest.mark.parametrize(
     ("ends", "reason"), [([3], None), ([3, 4], "ambiguous"), ([4], "ambiguous")]
 )

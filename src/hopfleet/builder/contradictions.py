@@ -98,10 +98,12 @@ class Contradictions:
         comes_back = flows.come_back()
         goes_round, key = is_other & comes_back, ix.pair_key(prefix, address)
         loops_there = np.isin(flow, flow[comes_back & is_last])
-        # A flow whose route has changed may have gone round two loops.
+        # A flow whose route has changed may have gone round two loops. The end's is the one that
+        # brought it back to the last hop at the same time.
         has_switched = np.isin(flow, flow[flows.have_switched()])
         is_current = ~(is_outdated := self._outdated.covers(hops))
-        is_member = is_loop & np.where(has_switched, is_current & wavers, is_current | loops_there)
+        is_same = wavers | flows.coincide(is_last & is_loop & has_switched & flows.has_turned)
+        is_member = is_loop & np.where(has_switched, is_current & is_same, is_current | loops_there)
         is_known = np.where(goes_round, is_member, flows.past <= 0)
         is_known &= is_other
         beside = ix.pair_key(self._last_ids[prefix], address)
@@ -194,6 +196,17 @@ class _Flows:
         quick = np.sort(flow[switches[self._are_quick]])
         on_way = flow[switches[self.past[switches] <= 0]]
         return np.isin(flow, np.append(on_way, np.delete(quick, run_starts(quick))))
+
+    def coincide(self, is_marked: Array) -> Array:
+        """Whether it has a marked result within `QUICK_S`."""
+        found = np.zeros(len(self._flow), bool)
+        rows = np.flatnonzero(np.isin(self._flow, self._flow[is_marked]))
+        time = self.time[rows] - self.time[rows].min(initial=np.inf)
+        # One clock, on which the flows follow each other.
+        clock = self._flow[rows] * (time.max(initial=0) + 2 * QUICK_S) + time
+        marks = np.sort(clock[is_marked[rows]])
+        found[rows] = marks.searchsorted(clock - QUICK_S) < marks.searchsorted(clock + QUICK_S)
+        return found
 
     def come_back(self) -> Array:
         """Whether it has met that address at hops a turn apart, as in a loop."""
