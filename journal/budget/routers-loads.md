@@ -27,6 +27,8 @@ On a new `internet` seed, 927, `asked` was within 0.2% in all. Three routers wer
 
 Not built: charging a silence to the router that the probe was booked at. That would count probes past a path's end and to silent branches as drops.
 
+Behind a per-packet balancer no two probes have to end at one place, so [a miss there needs a learned limit](../bugs/silent-router-passed-for-its-neighbours-drops.md).
+
 ## Loss that follows one vantage
 
 A policer at one vantage would make the shared routers look as if they dropped. So a vantage that misses four times the median share is suspect.

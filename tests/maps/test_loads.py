@@ -11,6 +11,7 @@ from hopfleet.builder.loads import Requests
 from hopfleet.cli import app
 from hopfleet.core.addresses import parse
 from hopfleet.core.errors import InputError
+from hopfleet.core.findings import LimitKind
 from hopfleet.core.loads import DROPPING_LEAST
 from hopfleet.core.probes import Outcome
 from hopfleet.lab.emulator.drawing import Drawing
@@ -18,6 +19,7 @@ from hopfleet.lab.emulator.tables import Fate, Hashed
 from hopfleet.lab.simulator import simulate
 from hopfleet.maps.loads import loads
 from hopfleet.maps.reader import Map
+from tests.support.known import known_issue
 from tests.support.maps import Sketch, ip, short
 from tests.support.released import unpack
 
@@ -166,3 +168,64 @@ def test_drops_on_a_longer_per_flow_branch_still_count(tmp_path):
     network = drawing.set("hub", rate=10, burst=5).network()
     run = simulate(network, network.job(), tmp_path, seed=2, limit_s=120)
     assert run.score.pacing.limits == 1 and run.score.load.tight_drops.share < 0.25
+
+
+def beside_a_silent_branch(is_per_packet):
+    """Router 3 answers one probe in four. Two addresses at the next hop show why."""
+    sketch = Sketch(2, vantages=1)
+    sketch.route(0, 0, [1, 2, 3, 4, 9], time=1.7e9)
+    sketch.route(0, 1, [1, 2, 3, 4, 8], time=1.7e9)
+    for n in range(80):
+        sketch.hop(0, 0, 3, None if n % 4 else 3, time=1.7e9 + n / 10, wait_s=1)
+    return sketch
+
+
+@pytest.mark.parametrize(
+    ("is_per_packet", "rates", "drops"),
+    [(True, [], False), (True, [2, None], False), (True, [2], True), (False, [], True)],
+    ids=["balanced", "limit lifted", "limit learned", "steady"],
+)
+def test_misses_behind_a_per_packet_balancer_need_a_limit(tmp_path, is_per_packet, rates, drops):
+    sketch = beside_a_silent_branch(is_per_packet)
+    sketch.hop(0, 0, 4, 40 if is_per_packet else 4, time=1.7e9)
+    for rate in rates:
+        sketch.add("limits", 3, LimitKind.TOTAL, rate, 0)
+    map_ = sketch.build(tmp_path)
+    assert counts(map_)[3] == (22 + 60 * drops, 22)
+    assert [short(each.router) for each in map_.manifest.loads if each.dropping] == [3] * drops
+
+
+@pytest.fixture(scope="module")
+def half_silent_loop(tmp_path_factory):
+    """A round behind uneven per-packet branches, and the loads that its status showed."""
+    drawing = Drawing(3).sites("core lb m join mute edge", 1, 16, [Fate.LOOP])
+    drawing.link("lb x y join").set("lb", hashed=Hashed.PACKET).set("mute", silent=True)
+    network, out, shown = drawing.network(), tmp_path_factory.mktemp("map"), []
+
+    def watch(_, statuses):
+        shown.extend(statuses[0].hottest)
+
+    run = simulate(network, network.job(), out, progress=watch, progress_every_s=10)
+    assert not any(each["drops"] for each in run.counters.tallies)
+    return Map(run.map_dir), shown
+
+
+def test_a_loop_with_a_silent_router_drops_nothing(half_silent_loop):
+    found = loads(half_silent_loop[0])
+    assert found.asked - found.answered <= 5 and not found.dropping
+
+
+@known_issue("False drops while a round runs")
+def test_nor_does_it_while_the_round_runs(half_silent_loop):
+    assert not any(each.is_dropping for each in half_silent_loop[1])
+
+
+def test_a_tight_router_behind_a_per_packet_balancer_still_drops(tmp_path):
+    drawing = Drawing(6).sites("core lb m join hub edge#", 6, 20)
+    drawing.link("lb x join").set("lb", hashed=Hashed.PACKET).set("hub", rate=3, burst=2)
+    network = drawing.network()
+    run = simulate(network, network.job(), tmp_path)
+    (hub,), true = drawing.routers("hub"), {each["router"]: each for each in run.counters.tallies}
+    rows = [row for row in loads(Map(run.map_dir)).routers if row.asked > row.answered]
+    assert {network.router_of(parse(row.router)) for row in rows} == {hub}
+    assert true[hub]["drops"] / 2 <= sum(row.asked - row.answered for row in rows)

@@ -26,7 +26,7 @@ from hopfleet.builder.estimate import estimate
 from hopfleet.builder.fragment_ids import without_refuted_ties
 from hopfleet.builder.hops import Tally, find_witnesses, write_hops
 from hopfleet.builder.links import judge, lasted_gaps, noted_links, unsettled_gaps
-from hopfleet.builder.loads import Requests, write_loads
+from hopfleet.builder.loads import Requests, learned, write_loads
 from hopfleet.builder.omissions import (
     find_missing,
     withdraw_abandoned,
@@ -116,7 +116,8 @@ def build(
         found.update(zip(NUMBERED_AHEAD, map(pa.table, numbered), strict=True))
         bare, identity = _index(job, found, tally, book, pool, aside)
         listed = with_listed_locals(bare.addresses, job.inventory)
-        loads = write_loads(out_dir, requests, listed, book.text, job)
+        has_limit = learned(found["limits"], book, identity)
+        loads = write_loads(out_dir, requests, listed, has_limit, book.text, job)
         noted = noted_links(found, book)
         for name in NUMBERED_AHEAD:
             del found[name]

@@ -1,7 +1,8 @@
 """The errors that each router was asked for, and gave. See journal/budget/routers-loads.md.
 
 A silence names no router. It is charged to the one that answered a probe which had to end at the
-same place: one of the same flow and hop limit, or a refusal of that flow from nearer by.
+same place: one of the same flow and hop limit, or a refusal of that flow from nearer by. Behind a
+per-packet balancer no two probes have to, so there it also takes a limit that the round learned.
 """
 
 from collections.abc import Callable
@@ -32,6 +33,7 @@ from hopfleet.core.loads import DROPPING_SHARE, Load, is_dropping
 from hopfleet.core.probes import Outcome
 from hopfleet.evidence.hops import flow_hashes
 from hopfleet.mapfile import index as ix
+from hopfleet.mapfile.limits import standing
 from hopfleet.maps.loads import FILE, loads_at
 
 IN_MANIFEST = 10  # routers of each kind: that drop, that are nearest their rate, and the busiest
@@ -61,7 +63,8 @@ class Requests:
         self._origins = np.append(job.targets.asn, 0)  # the last is for NO_PREFIX
         self._adding = Lock()  # parts are heard in threads
         self._heard: list[Array] = []  # the vantages of `_keys`
-        self._misses: list[tuple[Array, Array]] = []  # keys as below, and their vantages
+        self._misses: list[tuple[Array, Array, Array]] = []  # keys as below, vantages and ways
+        self._wavering: list[Array] = []  # ways
         self._keys: list[Array] = []  # (address, millisecond, whether it answered), by part
         self._late = np.zeros(0, np.int64)
         self._is_timed = True
@@ -89,8 +92,13 @@ class Requests:
         near = heard[among(flows[heard], flows[silent])]
         twin = _twins(near, silent, lambda rows: hashed(flows[rows], hop[rows]), time)
         expired = heard[outcome[heard] == Outcome.TIME_EXCEEDED]
-        twin[self._are_beyond(hops, flows, sender, expired, twin)] = NONE
         refusal = _twins(near[outcome[near] == Outcome.UNREACHABLE], silent, flows.take, time)
+        origin = self._origins[np.minimum(to_numpy(hops["prefix"]), len(self._origins) - 1)]
+        ways = origin.astype(np.int64) << 16 | vantage
+        rows = expired[among(ways[expired], ways[silent[(twin != NONE) | (refusal != NONE)]])]
+        wavering = _wavering(ways[rows], hashed(flows[rows], hop[rows]), sender[rows])
+        is_passed = among(ways[silent], wavering) & _are_beyond(ways, hop, sender, expired, twin)
+        twin[is_passed] = NONE  # a shorter branch takes the probe past it, whatever its limit
         # At its own distance a router sends Time Exceeded instead, if it sends any.
         spare = np.maximum(quoted[refusal].astype(int) - 1, 1)
         twin = np.where((twin == NONE) & (hop[silent] > hop[refusal] - spare), refusal, twin)
@@ -108,37 +116,16 @@ class Requests:
         with self._adding:
             self._keys.append(answers)
             self._heard.append(vantage[heard])
-            self._misses.append((misses, vantage[silent]))
+            self._misses.append((misses, vantage[silent], ways[silent]))
+            self._wavering.append(wavering)
 
-    def _are_beyond(
-        self, hops: pa.Table, flows: Array, sender: Array, expired: Array, twins: Array
-    ) -> Array:
-        """Whether each twin's router has also answered its vantage nearer by, toward its origin,
-        on a way where two routers shared a hop. A shorter per-packet branch then passes it."""
-        vantage, prefix, hop = (to_numpy(hops[name]) for name in ("vantage", "prefix", "hop_limit"))
-
-        def ways(rows: Array) -> Array:
-            origin = self._origins[np.minimum(prefix[rows], len(self._origins) - 1)]
-            return np.asarray(origin.astype(np.int64) << 16 | vantage[rows])
-
-        def keys(rows: Array) -> Array:
-            way = hashed(ways(rows), sender[rows])
-            return np.asarray((way >> np.uint64(9)).astype(np.int64) << 8 | hop[rows])
-
-        seen = distinct(keys(expired[np.isin(sender[expired], sender[twins])]))
-        own = keys(twins)
-        is_beyond = seen.searchsorted(own >> 8 << 8) < seen.searchsorted(own)
-        rows = expired[among(ways(expired), ways(twins[is_beyond]))]
-        order = (probes := hashed(flows[rows], hop[rows])).argsort()
-        rows, probes = rows[order], probes[order]
-        shared = rows[1:][(probes[1:] == probes[:-1]) & (sender[rows[1:]] != sender[rows[:-1]])]
-        return np.asarray(is_beyond & among(twins, expired) & among(ways(twins), ways(shared)))
-
-    def _routers_misses(self, router: Array, is_router: Array) -> Array:
+    def _routers_misses(self, router: Array, is_router: Array, has_limit: Array) -> Array:
         """Without those of a vantage that loses far more than the others, unless routers' limits
         for each source explain that: such a bucket is empty only just after its own answers."""
-        keys, vantage = map(np.concatenate, zip(*self._misses, strict=True))
+        keys, vantage, ways = map(np.concatenate, zip(*self._misses, strict=True))
         kept = is_router[keys >> _SHIFT]  # a host has one limit for many addresses
+        is_sure = ~among(ways, np.concatenate(self._wavering))
+        kept &= is_sure | np.isin(router[keys >> _SHIFT], router[has_limit])
         keys, vantage = keys[kept], vantage[kept]
         missed = np.bincount(vantage, minlength=self._vantages)
         asked = missed + sum(np.bincount(each, minlength=self._vantages) for each in self._heard)
@@ -159,9 +146,9 @@ class Requests:
         idle = np.bincount(vantage[is_suspect[vantage]], is_idle, self._vantages)
         return np.asarray(keys[~(idle > UNEXPLAINED * missed)[vantage]])
 
-    def counts(self, router: Array, is_router: Array) -> Counts:
-        """Both are by address, and `router` has the same ids. It can be called once."""
-        self._keys.append(self._routers_misses(router, is_router))
+    def counts(self, router: Array, is_router: Array, has_limit: Array) -> Counts:
+        """All are by address, and `router` has the same ids. It can be called once."""
+        self._keys.append(self._routers_misses(router, is_router, has_limit))
 
         def by_router(keys: Array) -> Array:
             keys[:] = np.sort(
@@ -183,6 +170,31 @@ class Requests:
         list(in_threads(count, pairwise([*cuts, len(router)])))
         self._keys = []
         return Counts(asked, answered, peak if self._is_timed else np.full_like(peak, NONE))
+
+
+def _wavering(ways: Array, probes: Array, senders: Array) -> Array:
+    """Of these replies' ways, each a vantage and an origin, those where two shared a flow's hop."""
+    order = probes.argsort()
+    ways, probes, senders = ways[order], probes[order], senders[order]
+    return distinct(ways[1:][(probes[1:] == probes[:-1]) & (senders[1:] != senders[:-1])])
+
+
+def _are_beyond(ways: Array, hop: Array, sender: Array, expired: Array, twins: Array) -> Array:
+    """Whether each twin's router has also answered nearer by on its way."""
+
+    def keys(rows: Array) -> Array:
+        way = hashed(ways[rows], sender[rows])
+        return np.asarray((way >> np.uint64(9)).astype(np.int64) << 8 | hop[rows])
+
+    seen, own = distinct(keys(expired[np.isin(sender[expired], sender[twins])])), keys(twins)
+    is_beyond = seen.searchsorted(own >> 8 << 8) < seen.searchsorted(own)
+    return np.asarray(is_beyond & among(twins, expired))
+
+
+def learned(limits: pa.Table, book: AddressBook, identity: Array) -> Array:
+    """By address, whether what may be its router ended the round with a learned limit."""
+    limited = pa.Table.from_pylist(standing(limits), limits.schema)["address"]
+    return np.isin(identity, identity[book.ids(limited)])
 
 
 def _twins(answers: Array, silent: Array, place: Callable[[Array], Array], time: Array) -> Array:
@@ -207,10 +219,15 @@ def _twins(answers: Array, silent: Array, place: Callable[[Array], Array], time:
 
 
 def write_loads(
-    directory: Path, requests: Requests, addresses: ix.Addresses, texts: pa.Array, job: Job
+    directory: Path,
+    requests: Requests,
+    addresses: ix.Addresses,
+    has_limit: Array,
+    texts: pa.Array,
+    job: Job,
 ) -> tuple[Load, ...]:
     """Returns the few for the manifest. Targets that answer for themselves are left out."""
-    asked, answered, peak = requests.counts(addresses.router, addresses.seen)
+    asked, answered, peak = requests.counts(addresses.router, addresses.seen, has_limit)
     ids = distinct(addresses.router[addresses.seen])
     ids = ids[asked[ids] > 0]
     place, listed = addresses.inventory[ids], job.inventory

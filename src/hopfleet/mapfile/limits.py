@@ -1,6 +1,7 @@
 """limits.parquet: routers that proved tighter than configured."""
 
 from pathlib import Path
+from typing import Any
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -17,14 +18,18 @@ NAMES = {int(kind): kind.name.lower() for kind in LimitKind} | {SHARED_LIMIT: "s
 KINDS = {name: kind for kind, name in NAMES.items()} | {it.name.lower(): it for it in LimitKind}
 
 
+def standing(found: pa.Table) -> list[dict[str, Any]]:
+    """Of a round's rows, those that it neither replaced nor lifted."""
+    last = {(row["address"], row["kind"]): row for row in found.to_pylist()}
+    return [row for _, row in sorted(last.items()) if row["rate"] is not None]
+
+
 def write_limits(directory: Path, found: pa.Table) -> None:
-    standing = {(row["address"], row["kind"]): row for row in found.to_pylist()}
     rows = [
         row
-        | {"address": addresses.text(address), "limit": NAMES[kind]}
-        | ({"account": row["patience"], "patience": None} if kind == SHARED_LIMIT else {})
-        for (address, kind), row in sorted(standing.items())
-        if row["rate"] is not None
+        | {"address": addresses.text(row["address"]), "limit": NAMES[row["kind"]]}
+        | ({"account": row["patience"], "patience": None} if row["kind"] == SHARED_LIMIT else {})
+        for row in standing(found)
     ]
     pq.write_table(pa.Table.from_pylist(rows, SCHEMA), directory / FILE)
 
