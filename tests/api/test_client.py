@@ -90,7 +90,8 @@ def test_the_trace_command(url, credentials):
         f"ending: reached, last hop {ip(1)}",
         "basis: single (only one vantage is known to end at the last hop)",
         "beside map 2's path to 2001:db8:1::/48: with another end",
-        "from map 2, which is partial: its round was cancelled, or met an outage",
+        "from map 2, which is partial: 1 of 3 targets is unfinished (1 no_result); "
+        "1 of 2 vantages lacks paths (1 no_probes)",
     ]
     refused = subprocess.run([*command, "--vantage", "v9"], capture_output=True, text=True)
     assert (refused.returncode, refused.stderr) == (2, "hopfleet: no agent v9\n")

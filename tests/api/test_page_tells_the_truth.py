@@ -80,7 +80,8 @@ def test_a_sampled_drain_of_a_partial_map_says_both(page, url, monkeypatch):
     monkeypatch.setattr(usage, "MAX_PATHS", 0)
     page.goto(f"{url}/#router={ip(2)}")
     page.get_by_text("What draining it would touch").click()
-    for said in "cannot tell of 3 paths with unknown hops", words.PARTIAL, "From a sample":
+    partial = f"{words.PARTIAL}: 1 of 3 targets is unfinished"
+    for said in "cannot tell of 3 paths with unknown hops", partial, "From a sample":
         expect(page.locator("#router")).to_contain_text(said)
 
 

@@ -55,7 +55,8 @@ def test_one_path_reads_like_a_traceroute(run):
         "   4  2001:db8:aaaa::3            AS64500     4.4 ms  measured",
         "AS path: 64500",
         "basis: single (only one vantage is known to end at the last hop)",
-        "from map 1, which is partial: its round was cancelled, or met an outage",
+        "from map 1, which is partial: 3 of 4 targets are unfinished (3 no_result); "
+        "2 of 3 vantages lack paths (2 no_probes)",
     ]
     explained = run("path", "--vantage", "v0", prefix(1), "--explain")
     assert f"answered v0 at hop 4 toward {prefix(0)}" in explained

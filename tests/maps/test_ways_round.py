@@ -143,7 +143,8 @@ def test_pairs_that_a_cancelled_round_left_out_are_counted_apart(tmp_path, monke
         True,
     )
     *_, untold, source = render.traffic(answer)
-    assert "3 more paths" in untold and source.startswith("from map 2, which is partial")
+    assert "3 more paths" in untold
+    assert source.startswith("from map 2, which is partial: its round was cancelled; 3 of 4 ")
 
 
 @pytest.mark.parametrize("seed", [1, 2])

@@ -139,6 +139,7 @@ class LiveTrace(msgspec.Struct):
     prefix: str | None = None  # the target there
     changes: list[Kind] = []  # since then
     partial: bool = False  # that map is
+    why_partial: str | None = None
     side: str | None = None  # all that it has, if it is a side map
     lossy: list[LossyLink] = []  # only with a count
     slower: Slowing | None = None

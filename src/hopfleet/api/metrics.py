@@ -54,7 +54,7 @@ def _map(map_: Manifest) -> Iterator[Metric]:
     yield _gauge("map_duration_seconds", "How long its round took.", map_.finished - map_.started)
     yield _gauge("map_probes", "Probes that its round sent.", map_.probes)
     yield _gauge("map_links", "Links in it.", map_.links)
-    yield _gauge("map_partial", "Whether its round was cut short, or met an outage.", map_.partial)
+    yield _gauge("map_partial", "Whether it lacks what another round may have.", map_.partial)
     targets = {"traced": map_.traced, "unfinished": map_.targets - map_.traced}
     yield _family("map_targets", "Its targets.", "status", targets)
     if map_.estimate:

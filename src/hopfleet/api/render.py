@@ -51,7 +51,7 @@ def live_trace(trace: LiveTrace) -> Iterator[str]:
         yield from basis(trace.basis, trace.candidates)
     if trace.map:
         yield f"beside map {trace.map}'s path to {trace.prefix}: {_verdict(trace)}"
-        yield from [source(trace.map, True)] * trace.partial
+        yield from [source(trace.map, True, trace.why_partial)] * trace.partial
 
 
 def in_brief(trace: LiveTrace) -> Iterator[str]:

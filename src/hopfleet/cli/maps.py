@@ -408,7 +408,9 @@ def unseen(source: Source, as_json: AsJson = False) -> None:
     else:
         map_ = source.open(lazy=True)
         answer, listed, manifest = questions.unseen(map_), len(map_.inventory), map_.manifest
-    last = render.source(manifest.version, manifest.partial, str(manifest.side or ""))
+    last = render.source(
+        manifest.version, manifest.partial, manifest.why_partial, str(manifest.side or "")
+    )
     show([answer], as_json, lambda found: [*render.unseen(found, listed), last])
 
 

@@ -72,7 +72,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     started: float  # Unix time
     finished: float
     probes: int
-    partial: bool  # the round was cancelled, or an outage left something `missing`
+    partial: bool  # the round was cancelled, or something is `missing` that another may have
     cancelled: bool
     vantages: int
     targets: int
@@ -116,6 +116,30 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
         if self.cancelled:
             return self.cancelled_in_outage is True
         return not self.traced and self.missing.by_outage
+
+    @property
+    def why_partial(self) -> str | None:
+        if not self.partial:
+            return None
+        said = ["its round was cancelled"] * self.cancelled
+        for reasons, of_all, singular, plural in (
+            (
+                Counter(self.missing.targets),
+                f"{self.targets:,} targets",
+                "is unfinished",
+                "are unfinished",
+            ),
+            (
+                Counter(self.missing.vantages.values()),
+                f"{self.vantages:,} vantages",
+                "lacks paths",
+                "lack paths",
+            ),
+        ):
+            if count := reasons.total():
+                each = ", ".join(f"{n:,} {why}" for why, n in reasons.most_common())
+                said.append(f"{count:,} of {of_all} {singular if count == 1 else plural} ({each})")
+        return "; ".join(said) or None
 
     @property
     def emptiness(self) -> str:

@@ -22,7 +22,8 @@ class Source(TypedDict):
     """The fields by which an answer names its map."""
 
     map: int
-    partial: bool  # its round was cancelled, or an outage left something missing
+    partial: bool  # its round was cancelled, or something is missing that another may have
+    why_partial: str | None
     side: str | None  # all that it has, if it is a side map
 
 
@@ -110,6 +111,7 @@ class DetailedRoute(msgspec.Struct):
     events: list[Event] = []  # that have touched it since its round began; no part of the map
     map: int = 0
     partial: bool = False
+    why_partial: str | None = None
     side: str | None = None
     events_unknown: bool = False  # no leader has answered, so `events` may lack some
     label: str | None = None  # the watch list's, or else the target's
@@ -135,6 +137,7 @@ class Neighbourhood(msgspec.Struct):
     outgoing: list[Link]
     map: int = 0
     partial: bool = False
+    why_partial: str | None = None
     side: str | None = None
     aliases: list[str] = []  # further addresses: listed and not seen, or unconfirmed
 
@@ -197,6 +200,7 @@ class Traffic(Users):
     doubts: Doubts = msgspec.field(default_factory=Doubts)
     map: int = 0
     partial: bool = False
+    why_partial: str | None = None
     side: str | None = None
 
 
@@ -243,6 +247,7 @@ class AutonomousSystem(msgspec.Struct):
     pairs_unknown: int = 0  # a part of whose path is unknown, so that any count may lack them
     map: int = 0
     partial: bool = False
+    why_partial: str | None = None
     side: str | None = None
 
 
@@ -274,6 +279,7 @@ class Overview(msgspec.Struct):
     routers: Graph
     map: int = 0
     partial: bool = False
+    why_partial: str | None = None
     side: str | None = None
 
 
@@ -291,6 +297,7 @@ class Unfinished(msgspec.Struct):
     targets: list[UnfinishedTarget]
     map: int = 0
     partial: bool = False
+    why_partial: str | None = None
     side: str | None = None
 
 
@@ -303,6 +310,7 @@ class Loads(msgspec.Struct):
     routers: list[Load]  # those that drop or were overrun, and then the busiest
     map: int = 0
     partial: bool = False
+    why_partial: str | None = None
     side: str | None = None
 
 
@@ -325,6 +333,7 @@ class VantageWorths(msgspec.Struct):
     vantages: list[VantageWorth]  # those with most of their own first
     map: int = 0
     partial: bool = False
+    why_partial: str | None = None
     side: str | None = None
 
 
@@ -347,6 +356,7 @@ class Watched(msgspec.Struct):
     paths: list[WatchedPath]
     map: int = 0
     partial: bool = False
+    why_partial: str | None = None
     side: str | None = None
 
 
@@ -450,6 +460,7 @@ class Diff(msgspec.Struct):
     unconfirmed: list[Reroute]
     partial: list[int] = []  # those of the two maps that are
     sides: dict[int, str] = {}  # those that are side maps, and all that each has
+    why_partial: dict[int, str | None] = {}
 
 
 class PathVersion(msgspec.Struct):
@@ -469,6 +480,7 @@ class PathVersion(msgspec.Struct):
     partial: bool = False  # the map is
     only_before: list[str] = []  # further addresses of one map, which the other may have missed
     only_now: list[str] = []
+    why_partial: str | None = None
 
 
 class PathHistory(msgspec.Struct):

@@ -109,6 +109,9 @@ def diff(
         unconfirmed_count=len(tally.unconfirmed),
         unconfirmed=tally.reroutes(tally.unconfirmed, page),
         partial=[each.manifest.version for each in (old, new) if each.manifest.partial],
+        why_partial={
+            it.version: it.why_partial for it in (old.manifest, new.manifest) if it.partial
+        },
         sides={it.version: str(it.side) for it in (old.manifest, new.manifest) if it.side},
     )
 

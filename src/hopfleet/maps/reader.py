@@ -74,7 +74,8 @@ class Map:
     @property
     def source(self) -> Source:
         it = self.manifest
-        return Source(map=it.version, partial=it.partial, side=str(it.side) if it.side else None)
+        side = str(it.side) if it.side else None
+        return Source(map=it.version, partial=it.partial, why_partial=it.why_partial, side=side)
 
     @contextmanager
     def _opening(self) -> Iterator[None]:

@@ -47,11 +47,11 @@ def counted(number: int, one: str, many: str = "") -> str:
     return f"{number:,} {one if number == 1 else many or one + 's'}"
 
 
-def source(version: int, is_partial: bool, side: str | None = None) -> str:
+def source(version: int, is_partial: bool, why: str | None, side: str | None = None) -> str:
     """An earlier release's API gives 0."""
     name = f"map {version}" if version else "a map that the fleet does not name"
     name += f", a side map with only {side}" * bool(side)
-    return f"from {name}" + f", {words.PARTIAL}" * is_partial
+    return f"from {name}" + f", {words.PARTIAL}" * is_partial + f": {why}" * bool(why)
 
 
 def _evidence(hop: answers.Hop | answers.DetailedHop) -> str:
@@ -106,7 +106,7 @@ def detailed_route(answer: answers.DetailedRoute, explain: bool) -> Iterator[str
         delay = _one_way(answer.hops[answer.slowest_hop - 1].delay_ms)
         yield f"slowest link: to hop {answer.slowest_hop}, {delay or 'by an unknown amount'}"
     yield from basis(answer.basis, answer.candidates)
-    yield source(answer.map, answer.partial, answer.side)
+    yield source(answer.map, answer.partial, answer.why_partial, answer.side)
 
 
 def hop_rows(hop: answers.DetailedHop) -> Iterator[Sequence[object]]:
@@ -177,7 +177,7 @@ def doubts(answer: answers.Traffic) -> Iterator[str]:
         yield f"cannot tell of {about}{counted(found.pairs_unknown, 'more path')} with unknown hops"
     if found.pairs_unseen:
         yield f"cannot tell of {about}{counted(found.pairs_unseen, 'more path')} {words.UNSEEN}"
-    yield source(answer.map, answer.partial, answer.side)
+    yield source(answer.map, answer.partial, answer.why_partial, answer.side)
 
 
 def _crossing(answer: answers.Traffic, by_origin: bool) -> Iterator[str]:
@@ -244,7 +244,7 @@ def autonomous_system(answer: answers.AutonomousSystem) -> Iterator[str]:
     yield from [_ESTIMATED] * (not answer.exact)
     if answer.pairs_unknown:
         yield f"cannot tell all of {paths(answer.pairs_unknown)} with unknown hops"
-    yield source(answer.map, answer.partial, answer.side)
+    yield source(answer.map, answer.partial, answer.why_partial, answer.side)
 
 
 def vantages(answer: answers.VantageWorths) -> Iterator[str]:
@@ -254,7 +254,7 @@ def vantages(answer: answers.VantageWorths) -> Iterator[str]:
 
     yield from table([("vantage", "only its", "links", "such as"), *map(row, answer.vantages)])
     yield f"of {counted(answer.links, 'link')} on all paths"
-    yield source(answer.map, answer.partial, answer.side)
+    yield source(answer.map, answer.partial, answer.why_partial, answer.side)
 
 
 def neighbourhood(answer: answers.Neighbourhood) -> Iterator[str]:
@@ -265,7 +265,7 @@ def neighbourhood(answer: answers.Neighbourhood) -> Iterator[str]:
     for direction, links in (("in", answer.incoming), ("out", answer.outgoing)):
         yield f"{counted(len(links), 'link')} {direction}"
         yield from link_lines(links)
-    yield source(answer.map, answer.partial, answer.side)
+    yield source(answer.map, answer.partial, answer.why_partial, answer.side)
 
 
 def unfinished(answer: answers.Unfinished) -> Iterator[str]:
@@ -285,7 +285,7 @@ def unfinished(answer: answers.Unfinished) -> Iterator[str]:
         for target in answer.targets
     )
     yield from more(answer.count, answer.targets)
-    yield source(answer.map, answer.partial, answer.side)
+    yield source(answer.map, answer.partial, answer.why_partial, answer.side)
 
 
 def loads(answer: answers.Loads) -> Iterator[str]:
@@ -295,7 +295,7 @@ def loads(answer: answers.Loads) -> Iterator[str]:
     )
     yield from load_lines(answer.routers)
     yield from more(answer.count, answer.routers)
-    yield source(answer.map, answer.partial, answer.side)
+    yield source(answer.map, answer.partial, answer.why_partial, answer.side)
 
 
 def load_lines(routers: Sequence[Load]) -> Iterator[str]:
@@ -338,4 +338,4 @@ def watched(answer: answers.Watched) -> Iterator[str]:
         for path in answer.paths
     )
     yield from more(answer.count, answer.paths)
-    yield source(answer.map, answer.partial, answer.side)
+    yield source(answer.map, answer.partial, answer.why_partial, answer.side)

@@ -3,7 +3,7 @@
 from hopfleet.core import loads
 
 DROPPING = {"share": loads.DROPPING_SHARE, "least": loads.DROPPING_LEAST}
-PARTIAL = "which is partial: its round was cancelled, or met an outage"
+PARTIAL = "which is partial"
 BORROWED = ", as seen from another vantage"
 UNTIED = "it is unlisted and gives no alias signal, so the map cannot tell of its other addresses"
 UNDECIDED = "whose only other branch is across such an alias"

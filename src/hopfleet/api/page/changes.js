@@ -5,7 +5,7 @@ import { html, note } from "./dom.js";
 import { count, milliseconds, plural } from "./format.js";
 import { tabs } from "./lists.js";
 import { interfaceLink, pathLink, routerLink } from "./place.js";
-import { CAUSES, coded, KINDS, PARTIAL } from "./words.js";
+import { CAUSES, coded, KINDS, whichIsPartial } from "./words.js";
 
 const wire = ({ near, far, gap }) => html("div", {}, interfaceLink(near), " > ", "* > ".repeat(gap), interfaceLink(far));
 
@@ -126,7 +126,7 @@ export function drawChanges({ manifest, only }, diff) {
       `${count(diff.targets_added)} added, ${count(diff.targets_removed)} removed, `,
       `${count(diff.newly_traced)} newly traced, ${count(diff.newly_unfinished)} newly unfinished.`,
       Object.entries(diff.sides).map(([version, of]) => ` Map ${version} is a side map of ${of}, so nothing else is compared.`),
-      diff.partial.map((version) => ` Changes may be missing from map ${version}, ${PARTIAL}.`),
+      diff.partial.map((version) => ` Changes may be missing from map ${version}, ${whichIsPartial(diff.why_partial[version])}.`),
       diff.vantages_added.length > 0 && ` Vantages added: ${diff.vantages_added.join(", ")}.`,
       diff.vantages_removed.length > 0 && ` Vantages removed: ${diff.vantages_removed.join(", ")}.`,
     ),

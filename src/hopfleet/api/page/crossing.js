@@ -4,7 +4,7 @@ import { html, note, remark, stat } from "./dom.js";
 import { count, percent, plural } from "./format.js";
 import { tabs } from "./lists.js";
 import { asLink, pathLink, routerLink, vantageLink } from "./place.js";
-import { PARTIAL, UNDECIDED, UNTIED } from "./words.js";
+import { UNDECIDED, UNTIED, whichIsPartial } from "./words.js";
 
 const SIDES = [
   ["vantages", "vantage_count", "Vantage", ({ name }) => vantageLink(name)],
@@ -45,7 +45,7 @@ export function drawCrossing(traffic, ask) {
   ];
 }
 
-const drawDoubts = ({ doubts, map, partial }) => [
+const drawDoubts = ({ doubts, map, partial, why_partial }) => [
   doubts.untied.map((name) => note(`${name}: ${UNTIED}.`)),
   doubts.aliases.length > 0 &&
     note("Unconfirmed aliases, which count as no way round:", doubts.aliases.map((each) => [" ", routerLink(each)])),
@@ -55,10 +55,10 @@ const drawDoubts = ({ doubts, map, partial }) => [
       `The map cannot tell of ${plural(doubts.pairs_by_alias, "more path")} across such aliases, `,
       `${count(doubts.sole_by_alias)} with no other way.`,
     ),
-  drawUnknown({ ...doubts, map, partial }),
+  drawUnknown({ ...doubts, map, partial, why_partial }),
 ];
 
-export const drawUnknown = ({ pairs_unknown: pairs, map, partial }) => [
+export const drawUnknown = ({ pairs_unknown: pairs, map, partial, why_partial }) => [
   pairs > 0 && note(`The map cannot tell of ${plural(pairs, "path")} with unknown hops.`),
-  partial && note(`From map ${map}, ${PARTIAL}.`),
+  partial && note(`From map ${map}, ${whichIsPartial(why_partial)}.`),
 ];

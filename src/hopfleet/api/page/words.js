@@ -2,7 +2,9 @@
 
 import words from "./vocabulary.js";
 
-export const { BASES, CAUSES, DROPPING, ENDINGS, KINDS, PARTIAL, SCOPES, UNDECIDED, UNTIED } = words;
+export const { BASES, CAUSES, DROPPING, ENDINGS, KINDS, SCOPES, UNDECIDED, UNTIED } = words;
+
+export const whichIsPartial = (why) => (why ? `${words.PARTIAL}: ${why}` : words.PARTIAL);
 
 export const coded = (text, code) => (code === null ? text : `${text} (${words.UNREACHABLE[code] ?? `code ${code}`})`);
 

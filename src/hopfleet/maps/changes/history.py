@@ -32,7 +32,7 @@ def path_history(
     for map_ in maps:
         manifest = map_.manifest
         entry = PathVersion(manifest.version, manifest.started, manifest.finished, "absent")
-        entry.partial = manifest.partial
+        entry.partial, entry.why_partial = manifest.partial, manifest.why_partial
         versions.append(entry)
         if (pair := _pair(map_, vantage, target)) is None:
             continue

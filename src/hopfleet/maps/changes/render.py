@@ -35,7 +35,9 @@ def diff(answer: answers.Diff) -> Iterator[str]:
     )
     yield f"map {answer.old} to map {answer.new}: {answer.changed.pairs:,} of {paths} changed"
     yield from (f"map {version} is a side map of {of}" for version, of in answer.sides.items())
-    yield from (source(version, True) for version in answer.partial)
+    yield from (
+        source(version, True, answer.why_partial.get(version)) for version in answer.partial
+    )
     if answer.pairs_unknown:
         yield f"cannot tell all of {counted(answer.pairs_unknown, 'path')} with unknown hops"
     for cause in answer.causes:
@@ -157,7 +159,7 @@ def path_history(answer: answers.PathHistory, every_path: bool) -> Iterator[str]
             yield f"  by the target {entry.route.prefix}"
         if entry.route:
             yield f"  {ending(entry.route)}"
-        yield from [f"  {source(entry.version, True)}"] * entry.partial
+        yield from [f"  {source(entry.version, True, entry.why_partial)}"] * entry.partial
         if entry.route and (every_path or entry.change != "same"):
             yield from table(row for hop in entry.route.hops for row in hop_rows(hop))
         if entry.measurements:
