@@ -4,6 +4,7 @@ This is an external sort. Slices of the results are sorted by prefix as they com
 part then takes its range of prefixes from every slice.
 """
 
+from bisect import bisect_left
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from functools import partial
@@ -24,6 +25,8 @@ ROWS_PER_PART = 500_000
 ROWS_PER_SLICE = 1_000_000
 SLICES_AT_ONCE = 12  # each takes about 300 MB while it is sorted
 
+_RANKED = SCHEMAS["hops"].append(pa.field("rank", pa.int32()))
+
 
 @dataclass(frozen=True)
 class _Slice:
@@ -31,8 +34,8 @@ class _Slice:
     rows that stand for no hop probe."""
 
     rows: spill.Spilled
-    firsts: Array  # by block: its lowest rank
-    lasts: Array
+    firsts: list[int]  # by block: its lowest rank
+    lasts: list[int]
     ids: Array  # two rows: where each run of consecutive ones starts and stops
     probes: Array
     answers: Array
@@ -41,10 +44,10 @@ class _Slice:
     late: pa.Table
     copies: pa.Table  # results whose id is not theirs alone; `rows` and the counts lack them
 
-    def read(self, ranks: range) -> pa.Table:
-        """The blocks that may have some of them."""
-        start, stop = self.lasts.searchsorted(ranks.start), self.firsts.searchsorted(ranks.stop)
-        return self.rows.read(int(start), int(stop))
+    def blocks(self, ranks: range) -> bytes:
+        """Those that may have some of them."""
+        start, stop = bisect_left(self.lasts, ranks.start), bisect_left(self.firsts, ranks.stop)
+        return self.rows.blocks(start, stop)
 
 
 class Selection:
@@ -59,7 +62,9 @@ class Selection:
 
         def without_copies(each: _Slice) -> _Slice:
             starts, stops = repeated.searchsorted(each.ids)
-            return sort(repeated, each.rows.read())[0] if (starts < stops).any() else each
+            if not (starts < stops).any():
+                return each
+            return sort(repeated, spill.decode(_RANKED, [each.rows.blocks()]))[0]
 
         self.responders = pa.chunked_array([each.responders for each in slices])
         repeated = _repeated_ids(slices)
@@ -80,12 +85,12 @@ class Selection:
         self.others = range(len(sizes), len(sizes) + 1)  # which hops.parquet leaves out
 
     def read(self, part: range) -> pa.Table:
-        def cut(table: pa.Table) -> pa.Table:
-            start, stop = to_numpy(table["rank"]).searchsorted([part.start, part.stop])
-            return table[start:stop]
-
-        found = pa.concat_tables(cut(each.read(part)) for each in self._slices)
-        return found.drop_columns("rank").combine_chunks()
+        found = spill.decode(_RANKED, (each.blocks(part) for each in self._slices))
+        rank, found = to_numpy(found["rank"]), found.drop_columns("rank")
+        is_own = (rank >= part.start) & (rank < part.stop)
+        runs = np.flatnonzero(np.diff(is_own, prepend=False, append=False)).reshape(-1, 2).tolist()
+        pieces = (found[start:stop] for start, stop in runs)
+        return pa.concat_tables([found[:0], *pieces]).combine_chunks()
 
 
 def _pieces(tables: Iterable[pa.Table]) -> Iterator[pa.Table]:
@@ -132,8 +137,8 @@ def _sort(
     heard = sent & (outcome != Outcome.UNANSWERED)
     done = _Slice(
         rows=disk.write(piece.take(key & 0xFFFFFFFF).append_column("rank", pa.array(rank))),
-        firsts=rank[blocks],
-        lasts=np.maximum.reduceat(rank, blocks),
+        firsts=rank[blocks].tolist(),
+        lasts=np.maximum.reduceat(rank, blocks).tolist(),
         ids=_runs(ids[sent]),
         probes=np.bincount(vantage[sent], minlength=len(job.vantages)),
         answers=np.bincount(vantage[heard], minlength=len(job.vantages)),

@@ -1,6 +1,11 @@
-"""Tables that wait on disk, so that the builder holds only those that it is working on."""
+"""Tables that wait on disk, so that the builder holds only those that it is working on.
+
+Each call into Arrow gives up the GIL, and threads queue to get it back. So blocks are the messages
+of an IPC stream, of which one call decodes any number.
+"""
 
 import os
+from collections.abc import Iterable
 from dataclasses import dataclass
 from threading import Lock
 from typing import IO
@@ -12,27 +17,23 @@ from hopfleet.core.arrays import Array
 
 ROWS_PER_BLOCK = 2048  # the fewest that are read back at once
 
-_CODEC = pa.Codec("lz4_raw")
+_WRITING = pa.ipc.IpcWriteOptions(compression="lz4", use_threads=False)
+_READING = pa.ipc.IpcReadOptions(use_threads=False)
 
 
 @dataclass(frozen=True)
 class Spilled:
     _file: IO[bytes]
-    _schema: pa.Schema
     _offsets: Array  # of each block, and of the end
-    _sizes: list[int]  # before compression
 
-    def read(self, start: int = 0, stop: int | None = None) -> pa.Table:
-        """A range of its blocks."""
-        sizes = self._sizes[start:stop]
-        first, *ends = self._offsets[start : start + len(sizes) + 1].tolist()
-        data = memoryview(os.pread(self._file.fileno(), max(ends, default=first) - first, first))
-        blocks = (
-            _CODEC.decompress(data[begin - first : end - first], size)
-            for begin, end, size in zip([first, *ends], ends, sizes, strict=False)
-        )
-        batches = [pa.ipc.read_record_batch(block, self._schema) for block in blocks]
-        return pa.Table.from_batches(batches, self._schema)
+    def blocks(self, start: int = 0, stop: int = -1) -> bytes:
+        first, end = self._offsets.item(start), self._offsets.item(stop)
+        return os.pread(self._file.fileno(), end - first, first)
+
+
+def decode(schema: pa.Schema, blocks: Iterable[bytes]) -> pa.Table:
+    stream = b"".join([schema.serialize().to_pybytes(), *blocks])
+    return pa.ipc.open_stream(stream, options=_READING).read_all()
 
 
 class Spill:
@@ -42,12 +43,15 @@ class Spill:
         self._file, self._lock = file, Lock()
 
     def write(self, table: pa.Table) -> Spilled:
-        blocks, sizes = [], []
-        for batch in table.combine_chunks().to_batches(ROWS_PER_BLOCK):
-            sizes.append(len(plain := batch.serialize()))
-            blocks.append(_CODEC.compress(plain))
+        sink = pa.BufferOutputStream()
+        empty = pa.RecordBatch.from_pylist([], table.schema)  # it shows where the schema ends
+        ends = []
+        with pa.ipc.new_stream(sink, table.schema, options=_WRITING) as writer:
+            for batch in empty, *table.combine_chunks().to_batches(ROWS_PER_BLOCK):
+                writer.write_batch(batch)
+                ends.append(sink.tell())
         with self._lock:
-            offsets = np.cumsum([self._file.tell(), *map(len, blocks)])
-            self._file.writelines(blocks)
+            offsets = self._file.tell() + np.array(ends)
+            self._file.write(sink.getvalue())
             self._file.flush()
-        return Spilled(self._file, table.schema, offsets, sizes)
+        return Spilled(self._file, offsets)
