@@ -63,7 +63,9 @@ def with_branches(index: ix.Index, identity: Array, pool: Executor) -> ix.Index:
     index = replace(index, shortcuts=find_shortcuts(index))
     taken = find_taken(index, pool)
     steps, flows = find_steps(index, taken, with_twin_ends(index, ends), pool)
-    index = turn_off(mend(replace(index, steps=steps), flows))
+    index = replace(index, steps=steps)
+    # Of the steps below, only the last reads the reference paths.
+    mended = pool.submit(lambda unmended: turn_off(mend(unmended, flows)), index)
     company, wavering = pool.submit(find_company, index, taken), pool.submit(find_wavering, index)
     unused, outer = pool.submit(find_unused, index, taken), pool.submit(find_outer, index)
     parts = list(pool.map(partial(Trees, index, flows), *tree_ranges(steps.key)))
@@ -73,4 +75,5 @@ def with_branches(index: ix.Index, identity: Array, pool: Executor) -> ix.Index:
     index = replace(
         index, company=company.result(), wavering=wavering.result(), outer=outer.result()
     )
+    index = replace(index, onward=mended.result().onward, crossings=mended.result().crossings)
     return replace(index, scatter=find_scatter(index))
