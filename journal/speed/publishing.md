@@ -96,3 +96,51 @@ Afterwards `nodes` was made to compare each pair of routers once, and in threads
 
 The builder still begins at the seal. Decoding and sorting are 30% of its CPU, and the rest of the main thread's time is some twenty steps of about a second.
 The real rounds that were measured had few finished trees, so the steps for branches may take longer than here.
+
+## A finished round of 98M results
+
+Its builder (9281f22b) took 268 s and 1,019 CPU seconds on 20 cores, and the map was published 8 s later. The synthetic round had suggested 70 to 112 s, but has fewer results and none of the rare cases.
+By the files' times, the first part of `hops.parquet` was written at 55 s, `loads.parquet` at 175 s and the draft's last file at 217 s. Until 160 s the builder kept only 3 to 5 cores busy, while about 15 stood idle.
+
+Its 88,628 batches were then built again on six cores, once before and once after the changes below. Each cell has seconds, CPU seconds and the main thread's CPU seconds.
+
+| phase | 58662d8d | 7d8932fd |
+|---|--:|--:|
+| decoding, sorting and spilling | 49, 136, 10.5 | 42, 118, 8.5 |
+| the parts of `hops.parquet` | 119, 385, 3.3 | 84, 355, 3.3 |
+| links and spines | 11, 24, 4.2 | 8, 23, 3.7 |
+| replies past targets | 26, 30, 24.4 | 3, 5, 2.2 |
+| branches, with the draft beside them | 62, 192, 26.0 | 30, 122, 13.4 |
+| the rest | 24, 49, 13 | 17, 43, 9.5 |
+| all | 290, 816, 82 | 184, 666, 41 |
+| peak, GB | 9.3 | 9.6 |
+
+**The table overstates the gain.** The machine was busy, with a load of 80 to 110 in the first run and 40 to 50 in the second, and the first ran under py-spy. Steps that had not changed took up to a quarter less CPU.
+Every file stayed the same byte for byte, but for the manifest's random id. So did those of a simulated `operators` round of 800 prefixes.
+
+| change | by itself, one run each |
+|---|---|
+| `np.setdiff1d` no longer hashes the keys of all 11M steps, to look up a few | that step on the main thread: 24.4 to 2.8 CPU seconds |
+| `with_further` shifts the rows that steps and crossings lead to, and looks up only the loose ones. Turn-offs call it 12 times | turn-offs: 39 to 14 CPU seconds |
+| `among` in place of `np.isin` for the links taken | 37 to 26 CPU seconds |
+| a part's spilled blocks are decoded in one call. Each part had made several for each of 99 slices | with one shard's results, the parts' threads slept 32,000 times in place of 40,000. The change in CPU was within the noise |
+| reference paths are mended beside the other steps for branches | 4 of its CPU seconds leave the main thread |
+
+### More threads do not help
+
+A part takes 1.1 CPU seconds in a thread that runs alone. In the round, 20 threads finished one every 0.54 s. With one shard's 18 parts, on six cores:
+
+| threads | seconds | times that a thread slept | cores' idle seconds |
+|---|--:|--:|--:|
+| 6 | 6.0 | 33,000 | 5 |
+| 18 | 8.2 to 12.0 | 125,000 | 12 to 21 |
+
+The GIL is held for only about 8% of the CPU time. But every call of numpy or Arrow gives it up, so the likely bound is the number of hand-overs: 7,000 sleeps a part, at some 70 µs each.
+Keeping freed memory (`mallopt`), doing without huge pages and one heap for Arrow and numpy gained nothing that outlasted the noise.
+
+So 120 s has not been reached, and the new code has not run on many cores. What is left to try, the largest first:
+
+- Write the parts in processes. They are over half of the CPU, and their profile is flat but for Parquet's fifth. Each listener would have to return what it has heard.
+- Lower `PARTS_AT_ONCE` from 20 to about 8. Six cores cannot tell whether that gains on twenty.
+- One thread reads all batches, and gives up the GIL three times for each. That was 20 of the first phase's 49 s.
+- `find_nodes` has 6 s on the main thread, and judging links 2.
