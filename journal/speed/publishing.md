@@ -104,7 +104,7 @@ By the files' times, the first part of `hops.parquet` was written at 55 s, `load
 
 Its 88,628 batches were then built again on six cores, once before and once after the changes below. Each cell has seconds, CPU seconds and the main thread's CPU seconds.
 
-| phase | 58662d8d | 7d8932fd |
+| phase | 58662d8d | with the changes |
 |---|--:|--:|
 | decoding, sorting and spilling | 49, 136, 10.5 | 42, 118, 8.5 |
 | the parts of `hops.parquet` | 119, 385, 3.3 | 84, 355, 3.3 |
@@ -116,6 +116,7 @@ Its 88,628 batches were then built again on six cores, once before and once afte
 | peak, GB | 9.3 | 9.6 |
 
 **The table overstates the gain.** The machine was busy, with a load of 80 to 110 in the first run and 40 to 50 in the second, and the first ran under py-spy. Steps that had not changed took up to a quarter less CPU.
+The second had 8 parts under way in place of 12, on the same six threads. That setting was not kept.
 Every file stayed the same byte for byte, but for the manifest's random id. So did those of a simulated `operators` round of 800 prefixes.
 
 | change | by itself, one run each |
