@@ -150,6 +150,16 @@ def test_nor_is_one_that_another_vantage_has_gone_round(tmp_path, for_s, reason)
     assert ends_of(tmp_path)[0][0] == reason
 
 
+def test_unless_the_end_is_a_first_hop_with_no_router_to_turn_back_to(tmp_path):
+    sketch = Sketch(1)
+    sketch.probe(0, 0, [3], time=1.7e9 + 100)
+    sketch.add("ends", 0, Ending.DARK, 0, 0, 1, 3, Basis.SINGLE)
+    for time in 1.7e9, 1.7e9 + 50:
+        sketch.probe(1, 0, [7, 2, 3, 4, 3, 4, 3], time=time)
+    sketch.build(tmp_path)
+    assert ends_of(tmp_path) == [(None, ip(3), [])]
+
+
 def test_a_loop_that_comes_and_goes_before_a_lasting_one_is_no_end(tmp_path):
     sketch = Sketch(1)
     for turn, path in enumerate([[1, 2, 3, 4, 5, 4, 5], [1, 2, 3, 2, 3, 2, 3]] * 2):

@@ -89,6 +89,8 @@ class Contradictions:
         is_turn &= self._book.is_identity[address]
         is_looped = np.isin(flow, _go_round(distinct((flow << 8 | hop)[is_turn])))
         is_back = is_looped & is_turn & flows.has_turned
+        # A vantage's first hop has no router to send its packets back to, as it has for the others.
+        is_back &= is_own | (self._hops[prefix] > 1)
         lasting = np.setdiff1d(prefix[is_back], _brief(prefix[is_back], flows.time[is_back]))
         is_made_up = is_turn & is_own & (hop <= self._hops[prefix])  # its end is a later turn
         made_up = prefix[np.isin(flow, _go_round(distinct((flow << 8 | hop)[is_made_up])))]
