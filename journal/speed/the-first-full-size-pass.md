@@ -58,4 +58,4 @@ What stands in the way, in order:
 3. **The end.** 12 minutes passed between 98% of the probes and the map: 7.5 for [the close](closing-a-round.md), and 4.6 for [publishing](publishing.md).
 4. **The hottest router,** which was not listed. With cores to spare, it alone would hold this round for 28 minutes.
 
-The audit took 17 minutes more, on one core.
+The audit took 17 minutes more, on one core. It now takes 235 s on six (one run). By themselves, its old parts took 140 s for targets, 450 s for paths, and over 600 s for links. Three changes, which were not timed apart: witnesses are sought only for doubtful links that could add to recall, 950 of 145,286, where that search had taken over 400 s; measured hops, which had taken 90 s, are looked for under their own prefix first; and from 500,000 prefixes, targets, links and shares of the vantages' paths run in up to eight processes, which ended the paths after about 190 s. Targets and links, one process each, now set the time. The whole score, examples included, was the same to the byte on three small maps (churn, rough and damaged), with and without processes; the full-size map's figures were the same too.

@@ -132,3 +132,22 @@ def test_one_placed_silence_with_no_right_hop_after_it(forgery):
 def test_one_path_that_mixes_the_states_around_a_failure(forgery):
     forgery.one_hop(5, addresses=(forgery.loopback("q"),), evidence="inferred")
     assert forgery.failures(fails_at_s=forgery.run.round_s) == ["paths that mix states"]
+
+
+def test_workers_give_the_score_that_one_process_gives(forgery, monkeypatch):
+    run = forgery.run
+    [link] = run.network.failures["link"].tolist()
+    counters = replace(run.counters, changes=(Change(Kind.LINK_DOWN, link, -10),))
+    alone = audit(run.network, run.map_dir, counters)
+    monkeypatch.setattr(auditor, "LARGE", 0)
+    monkeypatch.setattr(auditor.os, "sched_getaffinity", lambda _: {0, 1})
+    assert alone.failures()
+    assert audit(run.network, run.map_dir, counters) == alone
+
+
+def test_a_reply_is_heard_whichever_prefix_the_map_files_it_under(forgery):
+    for path in (forgery.directory / "hops.parquet").iterdir():
+        hops = pq.read_table(path)
+        place, blank = hops.schema.get_field_index("prefix"), pa.array([""] * len(hops))
+        pq.write_table(hops.set_column(place, "prefix", blank), path)
+    assert forgery.failures() == []

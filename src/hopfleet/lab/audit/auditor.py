@@ -1,7 +1,10 @@
 """The whole audit, with the figures that need only a few lines: honesty and aliases."""
 
+import os
 from collections import Counter
 from collections.abc import Hashable, Iterable, Sequence
+from dataclasses import replace
+from functools import partial
 from itertools import product
 from pathlib import Path
 
@@ -14,10 +17,11 @@ from hopfleet.lab.audit.history import History
 from hopfleet.lab.audit.links import audit_links
 from hopfleet.lab.audit.load import audit_load
 from hopfleet.lab.audit.pacing import audit_pacing
-from hopfleet.lab.audit.paths import Pair, audit_paths, changed_pairs
+from hopfleet.lab.audit.paths import audit_paths, changed_pairs
 from hopfleet.lab.audit.published import Published
-from hopfleet.lab.audit.score import Aliases, Claim, Examples, Honesty, Ratio, Score
+from hopfleet.lab.audit.score import Aliases, Claim, Examples, Honesty, Links, Ratio, Score, Targets
 from hopfleet.lab.audit.targets import audit_targets
+from hopfleet.lab.audit.workers import Pair, Subject, working
 from hopfleet.lab.emulator import Counters, Network
 from hopfleet.lab.emulator.tables import Fragments, PortReply
 from hopfleet.lab.emulator.truth import Flows
@@ -26,6 +30,8 @@ from hopfleet.maps.paths import routes
 from hopfleet.maps.reader import Map
 
 PAIRS = 40_000  # all of a small map
+LARGE = 500_000  # prefixes, from which it pays to start processes
+MAX_WORKERS = 8  # at full size each holds nearly 4 GB, the mapped index included
 
 
 def audit(
@@ -45,22 +51,13 @@ def audit(
     `before` is the network of the previous map, which tells the pairs that have changed since.
     Without `round_s`, the round's time is taken from the manifest. `loads` are the keeper's.
     """
-    reader, map_, examples = Map(map_dir), Published(map_dir, network), Examples()
-    if not reader.vantage_ids.keys() <= map_.vantages.keys():
-        raise InputError(f"{map_dir} was not made on this network: its vantages differ")
-    history = History(network, counters, reader.manifest.started)
+    reader, examples = Map(map_dir), Examples()
+    map_, history, paths_of = subject = _open(network, map_dir, counters, reader)
 
     listed = network.routers["inventory"] & inventory
     known = listed.copy()
     if previous:
         known[Published(previous, network).routers()] = True
-
-    def paths_of(wanted: Sequence[Pair]) -> Iterable[Route]:
-        if not wanted:
-            return ()
-        vantages = [reader.vantage_ids[network.vantage_name(vantage)] for vantage, _ in wanted]
-        prefixes = reader.prefix_ids([network.prefix_text(prefix) for _, prefix in wanted])
-        return routes(reader, np.array(vantages), prefixes)
 
     # Only a vantage that was down, and that the map says it lacks, is excused.
     missed = (map_.vantages[name] for name in reader.manifest.missing.vantages)
@@ -69,10 +66,17 @@ def audit(
     vantages = [vantage for vantage in vantages if vantage not in absent]
     drawn = _draw(vantages, len(network.prefixes), pairs)
     load = audit_load(network, counters, listed, known, previous is None, examples)
-    targets = audit_targets(map_, history, Method[reader.settings.protocol.upper()], examples)
-    links = audit_links(map_, history, examples, absent)
-    changed = changed_pairs(Flows(before), history.first, drawn) if before else set()
-    paths = audit_paths(map_, history, drawn, changed, paths_of, examples)
+    cores = len(os.sched_getaffinity(0))
+    count = min(cores, MAX_WORKERS) if len(network.prefixes) >= LARGE else 1
+    reopen = partial(_open, replace(network), map_dir, counters)  # without its cached forwarder
+    with working(subject, reopen, count) as workers:
+        await_targets = workers.start(_targets, Method[reader.settings.protocol.upper()])
+        await_links, of_paths = workers.start(_links, absent), Examples()
+        changed = changed_pairs(Flows(before), history.first, drawn) if before else set()
+        paths = audit_paths(map_, history, drawn, changed, paths_of, of_paths, workers)
+        (targets, of_targets), (links, of_links) = await_targets(), await_links()
+    for each in of_targets, of_links, of_paths:
+        examples.extend(each)
     return Score(
         round_s=reader.manifest.finished - reader.manifest.started if round_s is None else round_s,
         floor_s=network.floor_s,
@@ -92,6 +96,33 @@ def audit(
         first_round=previous is None,
         absent_vantages=len(absent),
     )
+
+
+def _open(
+    network: Network, map_dir: Path, counters: Counters, opened: Map | None = None
+) -> Subject:
+    reader, map_ = opened or Map(map_dir), Published(map_dir, network)
+    if not reader.vantage_ids.keys() <= map_.vantages.keys():
+        raise InputError(f"{map_dir} was not made on this network: its vantages differ")
+
+    def paths_of(wanted: Sequence[Pair]) -> Iterable[Route]:
+        if not wanted:
+            return ()
+        vantages = [reader.vantage_ids[network.vantage_name(vantage)] for vantage, _ in wanted]
+        prefixes = reader.prefix_ids([network.prefix_text(prefix) for _, prefix in wanted])
+        return routes(reader, np.array(vantages), prefixes)
+
+    return Subject(map_, History(network, counters, reader.manifest.started), paths_of)
+
+
+def _targets(subject: Subject, method: Method) -> tuple[Targets, Examples]:
+    examples = Examples()
+    return audit_targets(subject.map_, subject.history, method, examples), examples
+
+
+def _links(subject: Subject, absent: set[int]) -> tuple[Links, Examples]:
+    examples = Examples()
+    return audit_links(subject.map_, subject.history, examples, absent), examples
 
 
 def _draw(vantages: list[int], prefixes: int, most: int) -> list[Pair]:

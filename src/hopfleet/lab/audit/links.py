@@ -44,11 +44,18 @@ def audit_links(
 
     query = "SELECT DISTINCT near, far, gap FROM doubtful_links"
     doubtful = list(map_.rows(query)) if map_.has_doubts else []
-    real_doubts = [link[:2] for link in doubtful if link[2] == 0 and judge.is_wired(link)]
     held = [link[:2] for link in links if link[2] == 0 and link not in false]
-    held += _behind_per_packet(map_, history, real_doubts)
     answered = {address for (address,) in map_.rows("SELECT DISTINCT responder FROM hops")}
-    ends = [(map_.router(near), map_.interface(far)) for near, far in held if far in answered]
+    ends = {(map_.router(near), map_.interface(far)) for near, far in held if far in answered}
+    real_doubts = [  # most repeat a held link, and witnesses are dear
+        (near, far)
+        for near, far, gap in doubtful
+        if gap == 0
+        and (map_.router(near), map_.interface(far)) not in ends
+        and judge.is_wired((near, far, gap))
+    ]
+    excused = _behind_per_packet(map_, history, real_doubts)
+    ends |= {(map_.router(near), map_.interface(far)) for near, far in excused if far in answered}
     found = link_keys(*np.array([end for end in ends if min(end) >= 0], np.int64).reshape(-1, 2).T)
 
     visible = history.lasting_links(absent)

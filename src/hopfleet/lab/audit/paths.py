@@ -1,26 +1,28 @@
 """Path accuracy and traceroutes held on (vantage, prefix) pairs, and false hops."""
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from random import Random
-from typing import NamedTuple, TypeAlias
+from typing import NamedTuple
 
 from hopfleet.core.addresses import Address, parse, text
 from hopfleet.lab.audit.history import History
 from hopfleet.lab.audit.measured import Measured, false_measured
 from hopfleet.lab.audit.published import Published
 from hopfleet.lab.audit.score import Examples, Paths, Ratio
+from hopfleet.lab.audit.workers import Pair, PathsOf, Subject, Workers
 from hopfleet.lab.emulator.network import Network
 from hopfleet.lab.emulator.tables import Stop
 from hopfleet.lab.emulator.truth import Flows, Step, dark_ends
 from hopfleet.maps.answers import Hop, Route
 from hopfleet.packets.wire import UDP
 
-Pair: TypeAlias = tuple[int, int]  # a vantage and a prefix
-
 UNKNOWN, BRIEF = "unknown hop", "held too briefly"  # the mistakes that say nothing false
 MIXED = "mixes states"
-_UNANSWERED = "SELECT DISTINCT vantage, target, hop_limit FROM hops WHERE responder IS NULL"
+_UNANSWERED = """
+    SELECT DISTINCT vantage, target, hop_limit FROM hops
+    WHERE responder IS NULL AND vantage NOT IN (SELECT unnest($1::VARCHAR[]))
+"""
 _PROBED = "SELECT DISTINCT vantage, target FROM hops ORDER BY hash(vantage, target) LIMIT $1"
 
 
@@ -34,23 +36,91 @@ class Verdict(NamedTuple):
     branches: int
 
 
+class _Findings(NamedTuple):
+    """Of some vantages' pairs."""
+
+    verdicts: dict[Pair, tuple[Verdict, str]]  # of the drawn pairs and the lies, with examples
+    false_measured: list[tuple[Pair, str]]
+    held: int
+
+
 def audit_paths(
     map_: Published,
     history: History,
     pairs: Sequence[Pair],
     changed: Collection[Pair],
-    paths_of: Callable[[Sequence[Pair]], Iterable[Route]],
+    paths_of: PathsOf,
     examples: Examples,
+    workers: Workers | None = None,
 ) -> Paths:
     """A path is right if it was so, as a whole, in some state of the network."""
     network, random = map_.network, Random(0)
-    unanswered = _unanswered(map_)
-    examined: dict[Pair, Verdict] = {}
+    workers = workers or Workers(Subject(map_, history, paths_of))
+    drawn = [(pair, (random.getrandbits(20), random.getrandbits(32))) for pair in pairs]
+    probed = _probed(map_, len(pairs)).difference(pairs)
+    shares = 2 * workers.count - 1  # enough to fill the time that longer parts leave
+    everyone = range(len(network.vantages))
+    started = [workers.start(_examine, everyone[n::shares], drawn, probed) for n in range(shares)]
+    found = [result() for result in started]
+    examined = {pair: each for share in found for pair, each in share.verdicts.items()}
+    held = sum(share.held for share in found)
+
+    # Examples come in one order, however the work was shared out.
+    apart = sorted(examined.keys() - set(pairs), key=lambda pair: (pair not in probed, pair))
+    noted: dict[Pair, int] = {}
+    for place, pair in enumerate([*apart, *pairs]):
+        verdict, example = examined[pair]
+        if noted.setdefault(pair, place) == place:
+            for kind in _lies(verdict):
+                examples.add(kind, example)
+        if place >= len(apart) and verdict.mistake:
+            examples.add("wrong paths", example)
+        if place >= len(apart) and verdict.misplaced_silent:
+            examples.add("untrue silences in wrong paths", example)
+    verdicts = [examined[pair][0] for pair in pairs]
+    is_engineered, classes = network.routes["engineered"], network.prefixes["route"]
+    engineered = [examined[pair][0] for pair in pairs if is_engineered[classes[pair[1]]]]
+    for mistake, count in Counter(v.mistake for v in verdicts if v.mistake).most_common():
+        examples.add("wrong paths by cause", f"{count:,}: {mistake}")
+    false = [each for share in found for each in share.false_measured]
+    for _, example in sorted(false, key=lambda each: noted[each[0]]):
+        examples.add("false measured hops", example)
+    moved = [v for pair, v in zip(pairs, verdicts, strict=True) if pair in changed]
+    return Paths(
+        accuracy=_accuracy(verdicts),
+        engineered=_accuracy(engineered),
+        changed=_accuracy(moved),
+        branch_recall=Ratio.of(
+            sum(v.branches_listed for v in verdicts), sum(v.branches for v in verdicts)
+        ),
+        traceroutes_held=Ratio.of(held, len(verdicts)),
+        unknown=sum(v.mistake == UNKNOWN for v in verdicts),
+        mixed=sum(v.mistake == MIXED for v, _ in examined.values()),
+        false_silent=sum(v.false_silent for v, _ in examined.values()),
+        false_placed=sum(v.false_placed for v, _ in examined.values()),
+        false_measured=len(false),
+        misplaced_silent=sum(v.misplaced_silent for v in verdicts),
+    )
+
+
+def _examine(
+    subject: Subject,
+    vantages: range,
+    drawn: Sequence[tuple[Pair, tuple[int, int]]],
+    probed: Collection[Pair],
+) -> _Findings:
+    """These vantages' pairs: the drawn, each with a flow, the probed, and any suspect silences."""
+    map_, history, paths_of = subject
+    drawn = [(pair, flow) for pair, flow in drawn if pair[0] in vantages]
+    pairs = [pair for pair, _ in drawn]
+    probed = sorted(pair for pair in probed if pair[0] in vantages)
+    unanswered = _unanswered(map_, vantages)
+    examined: dict[Pair, tuple[Verdict, str]] = {}
     measured: list[Measured] = []
 
-    def examine(pair: Pair, route: Route) -> Verdict:
+    def examine(pair: Pair, route: Route) -> None:
         if pair in examined:
-            return examined[pair]
+            return
         measured.extend(
             Measured(*pair, address, hop.hop)
             for hop in route.hops
@@ -62,53 +132,34 @@ def audit_paths(
         verdict = _best(judged, history.needed_s)
         if verdict.mistake and _is_mixed(history, pair, route.hops):
             verdict = verdict._replace(mistake=MIXED)
-            examples.add("paths that mix states", _example(route, verdict))
-        if verdict.false_silent:
-            examples.add("false silent hops in paths", _example(route, verdict))
-        if verdict.false_placed:
-            examples.add("false placed silences", _example(route, verdict))
-        examined[pair] = verdict
-        return verdict
+        examined[pair] = verdict, _example(route, verdict)
 
-    probed = sorted(_probed(map_, len(pairs)).difference(pairs))
     for pair, route in zip(probed, paths_of(probed), strict=True):
         examine(pair, route)
     suspects = sorted(unanswered.keys() - {*pairs, *probed})
     for pair, route in zip(suspects, paths_of(suspects), strict=True):
         if any(hop.evidence == "silent" and hop.hop in unanswered[pair] for hop in route.hops):
             examine(pair, route)
-
-    verdicts, engineered, held = [], [], 0
-    for pair, route in zip(pairs, paths_of(pairs), strict=True):
-        verdicts.append(verdict := examine(pair, route))
-        if network.routes["engineered"][network.prefixes["route"][pair[1]]]:
-            engineered.append(verdict)
-        if verdict.mistake:
-            examples.add("wrong paths", _example(route, verdict))
-        if verdict.misplaced_silent:
-            examples.add("untrue silences in wrong paths", _example(route, verdict))
-        flow = random.getrandbits(20), random.getrandbits(32)
+    held = 0
+    for (pair, flow), route in zip(drawn, paths_of(pairs), strict=True):
+        examine(pair, route)
         held += any(
             _holds(state.network, pair, flow, route.hops) for state in history.states(*pair)
         )
-    for mistake, count in Counter(v.mistake for v in verdicts if v.mistake).most_common():
-        examples.add("wrong paths by cause", f"{count:,}: {mistake}")
-    moved = [v for pair, v in zip(pairs, verdicts, strict=True) if pair in changed]
-    return Paths(
-        accuracy=_accuracy(verdicts),
-        engineered=_accuracy(engineered),
-        changed=_accuracy(moved),
-        branch_recall=Ratio.of(
-            sum(v.branches_listed for v in verdicts), sum(v.branches for v in verdicts)
-        ),
-        traceroutes_held=Ratio.of(held, len(verdicts)),
-        unknown=sum(v.mistake == UNKNOWN for v in verdicts),
-        mixed=sum(v.mistake == MIXED for v in examined.values()),
-        false_silent=sum(v.false_silent for v in examined.values()),
-        false_placed=sum(v.false_placed for v in examined.values()),
-        false_measured=false_measured(map_, history, measured, examples),
-        misplaced_silent=sum(v.misplaced_silent for v in verdicts),
-    )
+    false = [(claim[:2], example) for claim, example in false_measured(map_, history, measured)]
+    kept = {*pairs, *(pair for pair, _ in false)}
+    verdicts = {pair: each for pair, each in examined.items() if pair in kept or _lies(each[0])}
+    return _Findings(verdicts, false, held)
+
+
+def _lies(verdict: Verdict) -> list[str]:
+    """The kinds of mistake that count in any pair, drawn or not."""
+    kinds = {
+        "paths that mix states": verdict.mistake == MIXED,
+        "false silent hops in paths": verdict.false_silent,
+        "false placed silences": verdict.false_placed,
+    }
+    return [kind for kind, is_there in kinds.items() if is_there]
 
 
 def changed_pairs(before: Flows, after: Flows, pairs: Iterable[Pair]) -> set[Pair]:
@@ -160,12 +211,13 @@ def _probed(map_: Published, most: int) -> set[Pair]:
     return {pair for pair in pairs if pair[1] >= 0}
 
 
-def _unanswered(map_: Published) -> dict[Pair, set[int]]:
+def _unanswered(map_: Published, vantages: range) -> dict[Pair, set[int]]:
     """The hops at which a probe drew no reply, though some flow meets a router that answers."""
     network, mute = map_.network, map_.network.mute.tolist()
     walk, locate, expired = network.forwarder.walk, network.forwarder.locate, int(Stop.EXPIRED)
     hops = defaultdict(set)
-    for name, target, hop in map_.rows(_UNANSWERED):
+    others = [network.vantage_name(n) for n in range(len(network.vantages)) if n not in vantages]
+    for name, target, hop in map_.rows(_UNANSWERED, others):
         vantage, address = map_.vantages[name], parse(target)
         end = walk(vantage, address, UDP, 0, 0, hop, 0)
         answers = end and end[0] == expired and end[3] == hop and not mute[end[1]]

@@ -129,6 +129,11 @@ class Examples(dict[str, list[str]]):
         if len(found := self.setdefault(kind, [])) < MAX_EXAMPLES:
             found.append(example)
 
+    def extend(self, others: "Examples") -> None:
+        for kind, found in others.items():
+            for example in found:
+                self.add(kind, example)
+
 
 class Score(msgspec.Struct):
     round_s: float
