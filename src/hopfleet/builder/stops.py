@@ -20,21 +20,38 @@ from hopfleet.mapfile.arcs import rows_under
 class Guards:
     def __init__(self, book: AddressBook) -> None:
         self._book = book
-        # By address, and last for NONE: whether the way to it was asked about, and whether any
-        # probe toward it drew a reply. One that only ignores probes has routers answer before it.
-        self.is_sought, self.is_heard = np.zeros((2, len(book) + 1), bool)
+        # By address, and last for NONE: whether any probe toward it drew a reply. One that only
+        # ignores probes has routers answer before it.
+        self.is_heard = np.zeros(len(book) + 1, bool)
         self.is_reached = np.zeros(len(book) + 1, bool)  # it has answered such a probe itself
+        self._asked = [np.zeros((3, 0), np.int64)]  # about ways: address, vantage and hop limit
 
     def hear(self, hops: pa.Table) -> None:
         """Some of the round's results, in any thread."""
         is_to_router = to_numpy(hops["purpose"]) == Purpose.ALIAS
-        hops = hops.select(["target", "outcome", "step", "hop_limit"]).filter(is_to_router)
+        hops = hops.select(["target", "vantage", "outcome", "step", "hop_limit"])
+        hops = hops.filter(is_to_router)
         target = self._book.ids(hops["target"])
         is_census = to_numpy(pc.equal(hops["step"], "census").fill_null(False))
-        has_way = to_numpy(hops["hop_limit"]) > 1  # no router lies before a first hop
-        self.is_sought[target[is_census & has_way]] = True
+        hop = to_numpy(hops["hop_limit"])
+        asked = np.array([target, to_numpy(hops["vantage"]), hop], np.int64)
+        has_way = hop > 1  # no router lies before a first hop
+        self._asked.append(asked[:, is_census & has_way & (target != NONE)])
         self.is_heard[target[(outcome := to_numpy(hops["outcome"])) != Outcome.UNANSWERED]] = True
         self.is_reached[target[outcome == Outcome.REACHED]] = True
+
+    def sought(self, prefixes: ix.Prefixes) -> Array:
+        """By address, whether the way to it was asked about. A probe that could go as far as its
+        vantage has found that last hop is not about the way: the router itself may ignore it."""
+        address, vantage, hop = np.concatenate(self._asked, axis=1)
+        rows = np.flatnonzero((prefixes.last_hop != NONE) & (prefixes.vantage != NONE))
+        ends = ix.pair_key(prefixes.last_hop[rows], prefixes.vantage[rows])
+        pairs, pair = np.unique(ix.pair_key(address, vantage), return_inverse=True)
+        nearest = np.full(len(pairs) + 1, np.inf)  # the last is for NONE
+        np.minimum.at(nearest, find(pairs, ends), prefixes.hop[rows].astype(float))
+        is_sought = np.zeros_like(self.is_heard)
+        is_sought[address[hop < nearest[pair]]] = True
+        return is_sought
 
 
 def rival_stops(index: ix.Index, guards: Guards) -> Array:
@@ -59,7 +76,8 @@ def rival_stops(index: ix.Index, guards: Guards) -> Array:
     pairs, ways = rows_under(inward, own)
     is_level[pairs[find(inward, ix.pair_key(other[pairs], ix.low(inward[ways]))) != NONE]] = True
 
-    is_guarded = (guards.is_sought[own] | guards.is_sought[other]) & ~guards.is_heard[other]
+    is_sought = guards.sought(prefixes)
+    is_guarded = (is_sought[own] | is_sought[other]) & ~guards.is_heard[other]
     # A guard that silences the hop before an end keeps probes from that router too.
     is_open = np.isin(router[links.near], router[guards.is_reached[: len(router)]])
     is_guarded &= ~np.isin(own, links.far[is_open])
