@@ -58,15 +58,18 @@ def diff(
     worth = {both.old: 1, both.new: BRANCHES_KNOWN}
     ranks = [-len(tally.caused[n]) * worth[each.culprit.side] for n, each in enumerate(findings)]
     ranked = sorted(enumerate(findings), key=lambda each: ranks[each[0]])
+    # A side map lacks the other traffic that would clear a link, so no candidate comes first.
+    sides = {it.version: str(it.side) for it in (old.manifest, new.manifest) if it.side}
+    named = [[*it.culprit.rows, *(it.alternatives if sides else [])] for it in findings]
     blamed, absent = {}, {}
     for side in both.old, both.new:
-        rows = [each.culprit.rows for _, each in ranked if each.culprit.side is side]
+        rows = [named[number] for number, each in ranked if each.culprit.side is side]
         blamed[side] = scope.links(side, np.array(list(dict.fromkeys(chain(*rows))), np.int64))
         absent[side] = scope.links(side, missing[side].absent)
     causes = [
         (each, tally.caused[number])
         for number, each in ranked
-        if tally.caused[number] or np.isin(each.culprit.rows, blamed[each.culprit.side]).any()
+        if tally.caused[number] or np.isin(named[number], blamed[each.culprit.side]).any()
     ]
 
     def links(side: Side, rows: Array) -> answers.LinkChanges:
@@ -112,7 +115,7 @@ def diff(
         why_partial={
             it.version: it.why_partial for it in (old.manifest, new.manifest) if it.partial
         },
-        sides={it.version: str(it.side) for it in (old.manifest, new.manifest) if it.side},
+        sides=sides,
     )
 
 

@@ -40,10 +40,12 @@ const LISTS = [
     label: "causes",
     meaning: "Links and routers that went out of use, or into it, and that the other changes follow from.",
     headings: ["What", "Links", ">paths moved"],
-    pick: (diff) => [diff.cause_count, diff.causes],
-    row: ({ kind, links, alternatives, moved }) => [
+    pick: (diff) => [diff.cause_count, diff.causes.map((cause) => ({ ...cause, sides: diff.sides }))],
+    row: ({ kind, links, alternatives, moved, sides }) => [
       html("span", { class: `chip ${kind.endsWith("down") ? "warn" : "good"}` }, CAUSES[kind]),
-      [links.map(wire), alternatives.length > 0 && note("or else, on just the same paths:"), alternatives.map(wire)],
+      alternatives.length > 0 && Object.keys(sides ?? {}).length > 0
+        ? [note("one of these, which a side map cannot tell apart:"), links.map(wire), alternatives.map(wire)]
+        : [links.map(wire), alternatives.length > 0 && note("or else, on just the same paths:"), alternatives.map(wire)],
       count(moved.pairs),
     ],
   },

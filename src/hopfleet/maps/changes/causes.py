@@ -69,7 +69,8 @@ class _Cover:
     """A greedy search. A step is *open* while nothing accounts for its missing link."""
 
     def __init__(self, comparison: Comparison, was: Ways, now: Ways) -> None:
-        self._was, self._now = was, now
+        self._was, self._now, self._missing = was, now, comparison.missing
+        self._has_side_map = any(each.side.map.manifest.side for each in (was, now))
         self._is_open, suspects = {}, list[Suspect]()
         for ways in was, now:
             missing = comparison.missing[ways.side]
@@ -95,9 +96,23 @@ class _Cover:
                 (s for s in tied if self._account(s) == most), key=_unlikeliness
             )
             others += [s for s in tied if s.is_router and self._open(s) == most]
+            if self._has_side_map:
+                others += self._unsought_equals(culprit)
             self._close(culprit, both_sides=culprit.side is was.side or was.side not in sides)
-            rows = [row for s in others if not weights[s] for row in s.rows.tolist()]
+            rows = [row for s in others if not weights.get(s) for row in s.rows.tolist()]
             yield Finding(culprit, [row for row in dict.fromkeys(rows) if row not in culprit.rows])
+
+    def _unsought_equals(self, culprit: Suspect) -> list[Suspect]:
+        """A side map may have too few probes to show the absence of every link of a chain."""
+        ways, side, links = culprit.ways, culprit.side, culprit.side.index.links
+        rows = self._missing[side].unsought
+        keys = link_key(side.node[links.near[rows]], links.far[rows], links.gap[rows])
+        crossed = link_key(ways.near, ways.address, ways.gap)
+        suspects = (
+            Suspect(ways, rows[[place]], np.flatnonzero(crossed == keys[place]), is_router=False)
+            for place in np.flatnonzero(np.isin(keys, crossed[culprit.stranded]))
+        )
+        return [each for each in suspects if self._open(each) >= self._account(culprit)]
 
     def _rivals(self, top: Suspect) -> list[Suspect]:
         """Those on most of its pairs. One link that came is likelier than many that went."""

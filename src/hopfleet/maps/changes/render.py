@@ -42,6 +42,10 @@ def diff(answer: answers.Diff) -> Iterator[str]:
         yield f"cannot tell all of {counted(answer.pairs_unknown, 'path')} with unknown hops"
     for cause in answer.causes:
         yield f"{words.CAUSES[cause.kind]}: it moved {_users(cause.moved)}"
+        if answer.sides and cause.alternatives:
+            yield "  one of these, which a side map cannot tell apart:"
+            yield from (f"  {line}" for line in link_lines(cause.links + cause.alternatives))
+            continue
         yield from link_lines(cause.links)
         yield from ["  or else, on just the same paths:"] * bool(cause.alternatives)
         yield from (f"  {line}" for line in link_lines(cause.alternatives))
