@@ -117,6 +117,7 @@ Each entry gives a problem, the options that were tried, and their figures at th
 - [Workers on separate machines](speed/workers-on-separate-machines.md)
 - [Three times the job](speed/three-times-the-job.md)
 - [Fewer probes: 96 small rounds against the release](speed/fewer-probes-panel.md)
+- [A second panel: 78 small rounds against the release](speed/second-panel.md)
 - [Rejected ideas](rejected/time-and-scale.md)
 
 ## The fleet
