@@ -103,6 +103,7 @@ Each entry gives a problem, the options that were tried, and their figures at th
 - [A shard's work that did not follow its probes](speed/what-a-shard-waits-on.md)
 - [A full-size shard, profiled in mid-round](speed/waiting-for-memory.md)
 - [The first full-size round that passed every gate](speed/the-first-full-size-pass.md)
+- [A core for every shard, and a warm round while machines fail](speed/a-core-for-every-shard.md)
 - [Where a full-size round's time goes](speed/where-the-time-goes.md)
 - [The new layout](speed/layout.md)
 - [The profile `internet`](speed/the-internet-profile.md)
