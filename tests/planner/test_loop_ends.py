@@ -192,3 +192,11 @@ def test_the_way_to_its_links_other_end_settles_a_loop_through_a_silent_router()
     count = Count(lone_loops().set("edge#", silent=True).network())
     assert not count.wrong()
     assert {count.claim(prefix)[0] for prefix in range(40)} == {Basis.SINGLE}
+
+
+@pytest.mark.parametrize("seed", [7, 11, 12])
+def test_each_branch_into_a_silent_last_hop_ends_before_its_way_back(tmp_path, seed):
+    drawing = Drawing(seed=seed).sites("core hub a#|b# edge#", 2, 3, [Fate.LOOP])
+    network = drawing.set("a# b# core edge# hub", echoes=True).set("edge#", silent=True).network()
+    result = Round(network, network.job(), tmp_path, drawing.names, seed=seed)
+    assert result.check_promises().score.paths.accuracy.share == 1

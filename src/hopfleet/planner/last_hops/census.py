@@ -10,6 +10,7 @@ from hopfleet.core.findings import Findings
 from hopfleet.core.job import Job
 from hopfleet.core.tasks import Future, Task, Work
 from hopfleet.evidence.ends import End
+from hopfleet.evidence.trace import WayBack
 from hopfleet.planner import constants
 from hopfleet.planner.blocks import by_last_hop
 from hopfleet.planner.last_hops.appeals import Appeals
@@ -18,11 +19,13 @@ from hopfleet.planner.last_hops.block import Block
 from hopfleet.planner.last_hops.closing import Closing
 from hopfleet.planner.last_hops.descents import Descents
 from hopfleet.planner.last_hops.inheritance import Inheritance
+from hopfleet.planner.last_hops.trace import Trace
 from hopfleet.planner.last_hops.vantages import Vantages
 from hopfleet.planner.last_hops.views import Views
+from hopfleet.planner.last_hops.way_back import way_back
 from hopfleet.planner.last_map import LastMap
 from hopfleet.planner.loss import Loss
-from hopfleet.planner.probing import Flows, Prober
+from hopfleet.planner.probing import Flow, Flows, Prober
 
 _Listener: TypeAlias = Callable[[int, End], None]
 
@@ -174,6 +177,11 @@ class Census:
         for settling in list(settlings.values()):
             await settling
         hand_over(settlings)
+
+    async def leads_back(self, flow: Flow, turn: range) -> bool:
+        """Whether probes favour that a flow's first turn of a loop ends in the router before it."""
+        trace = Trace.so_far(flow, self._context.prober.now)
+        return await way_back(self._context, trace, turn) in (WayBack.YES, WayBack.LIKELY)
 
     async def redeem(self) -> None:
         """Try the bad vantages on prefixes of several blocks that others have traced. One that

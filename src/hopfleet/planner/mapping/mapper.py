@@ -42,6 +42,7 @@ class Mapper:
         spanning: Spanning | None = None,
     ) -> None:
         self.tracer, self.census, self.outdate = tracer, census, outdate
+        tracer.leads_back = census.leads_back
         self.spanning = spanning.of(tracer) if spanning else Spanning(tracer)
         self._crew = crew = Crew(
             tracer, census, self.spanning, ReferencePaths(tracer), placed, outdate

@@ -1,7 +1,7 @@
 """What all of a shard's traces share: the graph, the price on heat, and the work already done."""
 
 from collections import Counter
-from collections.abc import Hashable, Iterable
+from collections.abc import Callable, Hashable, Iterable
 from copy import copy
 from enum import IntEnum
 from random import Random
@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from hopfleet.core.addresses import Address
 from hopfleet.core.job import Job
 from hopfleet.core.probes import Outcome, Result
-from hopfleet.core.tasks import Future, Group, Task
+from hopfleet.core.tasks import Future, Group, Task, Work
 from hopfleet.planner import constants
 from hopfleet.planner.allowance import LEAST_SEARCH_LOAD_S, USUAL_RATE, Allowance
 from hopfleet.planner.forecasting.forecast import Forecast
@@ -68,6 +68,7 @@ class Tracer:
         self.forecast = Forecast(self.stretches)
         self.last_graph: LastGraph | None = None
         self.relinked: Future[None] = Future()  # most of its links have been proved anew
+        self.leads_back: Callable[[Flow, range], Work[bool]] | None = None  # the census's test
         self.searched = Keys()  # of searches that are done, or under way here
         # Inferred steps from each router that have been put to the test, and those that failed it.
         self.checked, self.refuted = Counter[Node](), Counter[Node]()

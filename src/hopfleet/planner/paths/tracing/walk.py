@@ -132,6 +132,8 @@ class Walk:
                         continue
                     if await self._has_met_recurring(at, legs):
                         return None
+                if legs and (near_hop := await self._turns_at(legs[-1], hop)):
+                    return [*legs[:-1], self._last_leg(legs[-1].near, near_hop, near_hop + 1)]
                 return [*legs, self._last_leg(at, hop, free)]
             if last == free:
                 legs.append(leg := self._measured_leg(at, hop, last))
@@ -158,6 +160,16 @@ class Walk:
                 legs += _inferred_legs(advice.path[:-1], Evidence.BRIDGED)
                 legs.append(_Leg(link.near, at, link.between, evidence))
         return None
+
+    async def _turns_at(self, leg: _Leg, far_hop: int) -> int | None:
+        """The leg's first hop, if it only comes back to that router from a loop's silent one. No
+        address shows that, and the census has tested only the branch that its own flow took."""
+        tree, test = self._tree, self._tracer.leads_back
+        if not (tree.loops and leg.between and leg.hop and test):
+            return None
+        if tree.has_ended_at(leg.far) or leg.far in tree.destination.last_hops:
+            return None
+        return leg.hop if await test(self._flow, range(leg.hop + 1, far_hop + 1)) else None
 
     async def _is_first_pass(self, at: Interface, hop: int, goal: Interface) -> bool:
         """Whether the flow comes to the last hop's router again, as in another VRF."""
