@@ -323,3 +323,15 @@ def test_a_pairs_own_longer_way_is_not_joined_to_the_end_of_its_trees(tmp_path):
     for hop, router in {2: 2, 6: 70, 7: 80, 8: 40, 9: 60}.items():
         sketch.hop(0, 1, hop, router)
     assert path_of(sketch.build(tmp_path), 0, 1) == "1 2! ? ? ? 70! 80! 40! 60!"
+
+
+def test_a_gap_that_was_proved_by_another_way_into_its_router_leads_a_branch_on(tmp_path):
+    """Or else the branch would go on as it does toward other trees, by 3."""
+    sketch = Sketch(inventory={"hub": [20, 21]})
+    sketch.route(0, 0, [1, 2, 3, 4, 5, 6])
+    sketch.route(1, 0, [11, 21, None, 5, 6])
+    sketch.probe(0, 0, [1, 2, 20, None, 5, 6], flow=1)
+    sketch.link([2, 20])
+    sketch.route(0, 1, [1, 2, 20, 3, 4, 7])
+    sketch.route(2, 2, [12, 20, 3, 4, 5, 8])
+    assert path_of(sketch.build(tmp_path), 0, 0).replace("!", "") == "1 2 3|20 4 5 6"

@@ -4,7 +4,7 @@ import pytest
 
 from hopfleet.core.findings import Ending
 from hopfleet.lab.emulator.drawing import Drawing
-from hopfleet.lab.emulator.tables import Hashed
+from hopfleet.lab.emulator.tables import Hashed, Source
 from tests.maps.test_false_branches import graft, take_turns
 from tests.planner.test_path_ends import play
 from tests.support.known import known_issue
@@ -74,3 +74,11 @@ def test_a_silent_router_after_branches_of_two_lengths_is_listed(tmp_path):
     drawing = Drawing().sites("core x join quiet k edge#", 2, 3).link("x s t join")
     drawing.set("quiet", silent=True).set("x", hashed=Hashed.PACKET)
     assert play(drawing, tmp_path).score.paths.accuracy.share > 0.95
+
+
+def test_a_vantage_is_not_lent_another_ones_reply_source_there(tmp_path):
+    drawing = Drawing(8).sites("core fork a|b|c join edge#", targets=4)
+    drawing.set("fork", hashed=Hashed.PACKET).set("b", source=Source.TO_SOURCE).widen("b join", 3)
+    for vantage in range(8):
+        drawing.set_vantage(vantage, region=vantage % 4)
+    assert play(drawing, tmp_path).score.paths.accuracy.share == 1

@@ -112,6 +112,14 @@ def test_a_guarded_last_hop_with_two_ways_in_stands_if_a_target_answers_behind_i
     assert Round(network, network.job(), tmp_path).score.targets.last_hops.share == 1
 
 
+def test_so_it_does_if_one_vantage_meets_both_at_one_distance(tmp_path):
+    drawing = Drawing(4).link("core a0 a1 edge").link("core b0 b1 edge")
+    network = (
+        drawing.sites("a1 edge", 1, 6, [Fate.DARK]).set("up#", filters=Filter.GUARDS).network()
+    )
+    assert Round(network, network.job(), tmp_path).score.targets.last_hops.share == 1
+
+
 def test_an_end_that_has_lasted_and_is_found_again_waits_out_no_second_outage(monkeypatch):
     look, looks = SecondLooks._look, []
 

@@ -61,10 +61,10 @@ def judge(
     shortcut = test(links.is_shortcut, likely & ~certain | (gap == 1))
     proven = certain | likely & ~shortcut
     # A planner's doubt outlasts the results that showed the wavering, if a repair outdates them.
-    open_ = adjacent & ~proven & ~expired & ~is_shaky & (noted | ~(wavers | noted_doubt))
+    open_ = named & ~proven & ~expired & ~is_shaky & (noted | ~(wavers | noted_doubt))
     # Two hops that no planner took for a pair may have been asked long apart, and so are suspect.
-    proven |= test(links.imply, open_, wavers | ~noted)
-    # So is a link that was proved by another way into the same router.
+    proven |= test(links.imply, open_ & adjacent, wavers | ~noted)
+    # The planner does not prove a link again for another way into the same router.
     by_router = link_key(router[near], far, gap)
     proven |= open_ & ~wavers & np.isin(by_router, by_router[proven])
     # A link that only outdated flows met was true at its time, unless it closed a passing loop.
@@ -107,7 +107,9 @@ def judge(
     limited[outer[~named[outer]]] = True
     silent = seen.silences >= rules.silences_needed(least_gap[far] < gap)
     silent |= noted & ~shortcut | np.isin(seen.key, lasted := lasted_gaps(found, book))
-    silent &= ~np.isin(seen.key, np.setdiff1d(_keys(found["gaps"], book), lasted))
+    stands = ~np.isin(seen.key, np.setdiff1d(_keys(found["gaps"], book), lasted))
+    silent |= ~shortcut & np.isin(by_router, by_router[proven & silent & stands & ~limited])
+    silent &= stands
 
     doubts = [
         ("per_packet", ~proven & (scrambled | wavers & named & ~expired)),

@@ -82,7 +82,19 @@ def rival_stops(index: ix.Index, guards: Guards) -> Array:
     is_open = np.isin(router[links.near], router[guards.is_reached[: len(router)]])
     is_guarded &= ~np.isin(own, links.far[is_open])
     is_rival = is_guarded & (router[own] != router[other]) & ~is_level
+    is_rival[is_rival] = ~_met_abreast(index, own[is_rival], other[is_rival])
     by_site, rivals = (np.full(len(each), NONE, np.int32) for each in (sites, prefixes.key))
     by_site[owners[is_rival]] = other[is_rival]
     rivals[rows] = by_site[site]
     return rivals
+
+
+def _met_abreast(index: ix.Index, own: Array, other: Array) -> Array:
+    """Whether one vantage has met each two at one distance toward one prefix. They then end the
+    branches of a balancer, as if they followed one router."""
+    met = index.replies.take(index.replies.sent_by(np.append(own, other)))
+    met = met.take(met.key & 0xFF == Outcome.TIME_EXCEEDED)
+    places = distinct(ix.pair_key(met.address, np.unique(met.key, return_inverse=True)[1]))
+    pairs, rows = rows_under(places, own)
+    is_shared = find(places, ix.pair_key(other[pairs], ix.low(places[rows]))) != NONE
+    return np.bincount(pairs[is_shared], minlength=len(own)) > 0

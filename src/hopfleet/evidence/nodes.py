@@ -204,7 +204,7 @@ def _reply_sources(
     near, far, steady = index.links.near[sure], index.links.far[sure], ~varies(router, views)
     met = index.links.take(sure | (index.links.doubt == ix.PER_PACKET))
     way_in = distinct(ix.pair_key(met.far, router[met.near])[steady[met.far]])
-    way_out = distinct(ix.pair_key(near, far)[steady[near]])
+    way_out = distinct(ix.pair_key(met.near, met.far)[steady[met.near]])
     # They may lead to another router's reply sources, which the budget has mostly put together.
     before = distinct(ix.pair_key(identity[ix.low(way_out)], ix.high(way_out)))
     pairs = ix.pair_key(*_behind_one_router(before, way_in, identity))

@@ -179,6 +179,7 @@ static Path list_hops(const Pair *p, const Cells *reference_path, const Graph *g
     KEEP(met, merged, !holds(beyond, LOW(met)));
     if (!is_traced) extend(&extra, scattered(p));
     KEEP(met, extra, !holds(beyond, LOW(met)));
+    merged = as_seen(p, merged), extra = as_seen(p, extra);
     extend(&extra, own->heard);
     extend(&extra, merged);
     if (!is_traced) extend(&extra, lent(p, results[TREE].heard, path.measured));

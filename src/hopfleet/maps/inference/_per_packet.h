@@ -5,6 +5,18 @@ static bool wavers(const Pair *p, Id address) {
     return for_tree_or_base(p, &p->ix->wavering_key, address);
 }
 
+/* Other vantages' sightings, as this one would have had them. */
+static List as_seen(const Pair *p, List sightings) {
+    List found = {0};
+    if (!has_branches(p->ix)) return sightings;
+    EACH(met, sightings) {
+        Id address = LOW(met);
+        if (at(&p->ix->nodes_has_faces, address)) address = face_of(p, address, NONE);
+        if (address != NONE) push(&found, KEY(HIGH(met), address));
+    }
+    return found;
+}
+
 /* The sightings that take turns with those of the path. */
 static List merging(const Pair *p, const Cells *cells) {
     const Index *ix = p->ix;
@@ -156,5 +168,6 @@ static List rebuild(const Pair *p, Cells *reference_path) {
         pad(reference_path, HIGH(met) + 1, LOW(met));
         if (node_of(ix, LOW(met)) == node_of(ix, last_hop)) reference_path->at[end] = LOW(met);
     }
+    show_faces(p, reference_path);
     return found;
 }

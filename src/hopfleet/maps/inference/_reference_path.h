@@ -171,14 +171,18 @@ static Id face_of(const Pair *p, Id address, Id otherwise) {
     return row == NONE ? otherwise : at(&p->ix->faces_face, row);
 }
 
+static void show_faces(const Pair *p, Cells *cells) {
+    ANSWERING(column, cells)
+        if (!has_branches(p->ix) || at(&p->ix->nodes_has_faces, cells->at[column]))
+            cells->at[column] = face_of(p, cells->at[column], cells->at[column]);
+}
+
 /* With stand-ins. A reference path whose end is not known ends with UNKNOWN. */
 static void walk(const Pair *p, Cells *cells) {
     follow_steps(p, cells);
     undo_shortcuts(p->ix, cells);
     if (has_branches(p->ix) && !p->loops) cut_detour(p, cells);
-    ANSWERING(column, cells)
-        if (!has_branches(p->ix) || at(&p->ix->nodes_has_faces, cells->at[column]))
-            cells->at[column] = face_of(p, cells->at[column], cells->at[column]);
+    show_faces(p, cells);
 }
 
 static Id target_of(const Pair *p) {

@@ -1,0 +1,23 @@
+# Maps from 150 vantages missed gates
+
+All rounds here ran in virtual time, as `small` with `--set agents=150 --set prefixes=1000`.
+
+## Who found it
+[A panel](../speed/second-panel.md). A developer of the builder, a model, grouped the wrong paths by the router before their first false address.
+
+## Causes and fixes
+Each miss had one cause at one router. All are in the builder and the reader, so the same saved results were built again. Paths are of 5,000 pairs.
+
+| seed | cause | fix | before | after |
+|---|---|---|--:|--:|
+| 931131 | Behind a per-packet balancer, a path lists what any vantage met. One router there answers from its way back, so vantages got each other's reply sources | Whatever a path borrows from other vantages is shown as its own would see it (`as_seen`) | 92.0% | 98.3% |
+| 931130 | The planner spares the proof of a link that another way into the same router has proved. The builder accepted that only without a gap. So a listed router before a silent one fell into three nodes, and one was led on by another tree's longer way | The builder accepts it across gaps too. It still publishes only links with their own proof | 93.7% | 97.8% |
+| 931231 | A guarded last hop without alias signals has two ways in, and no target behind it answers. Either address might have been a filter's, so two targets were `ambiguous` | Two ends that one vantage meets at one distance are level, as two that follow one router already were | 2 unfinished | 0 |
+
+The drawn network for the first had no path right even after that fix: no link leads on from those reply sources but doubted ones, and only proved links paired them. Doubted ones now do too.
+
+## Tests
+`test_a_vantage_is_not_lent_another_ones_reply_source_there`, `test_a_gap_that_was_proved_by_another_way_into_its_router_leads_a_branch_on` and `test_so_it_does_if_one_vantage_meets_both_at_one_distance`.
+
+## Cost
+No probes.
