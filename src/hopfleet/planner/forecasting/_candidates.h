@@ -150,7 +150,7 @@ static int has(Arcs arcs, Arc *arc) {
 /* Whether a flow that takes `arc` leaves the way that its tree has. */
 static int strays(Arcs known, Arc *arc) {
     for (int i = 0; i < known.count; i++)
-        if (known.at[i] == arc || ARE_TWINS(arc, known.at[i])) return 0;
+        if (known.at[i] == arc || are_twins(arc, known.at[i])) return 0;
     return known.count > 0;
 }
 

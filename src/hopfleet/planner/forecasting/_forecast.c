@@ -1,5 +1,5 @@
 /* The two searches of forecast.py. */
-#include "_candidates.h"
+#include "_distances.h"
 #include <math.h>
 
 /* Looking ahead */
@@ -121,19 +121,19 @@ typedef struct {
     int known_hops; /* before it, over which `distances` holds every router that leads to it */
 } Reply;
 
-static Table distances; /* by node, to the reply; and by the arcs that enter it, 0 */
-
+/* Fill `distances`: by node, to the reply; and by the arcs that enter it, 0. */
 static void find_approaches(Reply *reply, PyObject *interface) {
     static ARRAY(Node *) nodes;
     PyObject *links = OF(interface, Interface_before);
     nodes.count = 0;
-    clear(&distances);
-    *place(&distances, *PUSH(nodes) = reply->node, NULL) = 0;
-    for (int i = 0, *distance; i < PyList_GET_SIZE(links); i++) {
+    clear_distances();
+    add_distance(*PUSH(nodes) = reply->node, 0);
+    for (int i = 0; i < PyList_GET_SIZE(links); i++)
+        __builtin_prefetch(&OF(OF(PyList_GET_ITEM(links, i), Link_arc), Arc_near));
+    for (int i = 0; i < PyList_GET_SIZE(links); i++) {
         Arc *arc = OF(PyList_GET_ITEM(links, i), Link_arc);
-        *place(&distances, arc, NULL) = 0;
-        if (*(distance = place(&distances, OF(arc, Arc_near), NULL)) == NONE)
-            *distance = 1, *PUSH(nodes) = OF(arc, Arc_near);
+        add_distance(arc, 0);
+        if (add_distance(OF(arc, Arc_near), 1)) *PUSH(nodes) = OF(arc, Arc_near);
     }
     int hops = 2, most = BEAM * BEAM / 2;
     for (int done = 0; hops < reply->hop && nodes.count < most; hops++) {
@@ -142,9 +142,8 @@ static void find_approaches(Reply *reply, PyObject *interface) {
         for (int i = done; i < nodes.count; i++) __builtin_prefetch(WAYS_IN(nodes.at[i])->ob_item);
         for (int end = nodes.count; done < end; done++) {
             PyListObject *before = WAYS_IN(nodes.at[done]);
-            for (int i = 0, *distance; i < Py_SIZE(before); i++)
-                if (*(distance = place(&distances, before->ob_item[i], NULL)) == NONE)
-                    *distance = hops, *PUSH(nodes) = before->ob_item[i];
+            for (int i = 0; i < Py_SIZE(before); i++)
+                if (add_distance(before->ob_item[i], hops)) *PUSH(nodes) = before->ob_item[i];
         }
     }
     reply->known_hops = hops;
@@ -159,7 +158,7 @@ static int merge(int first, int second) {
             a = &steps.at[a->parent];
         else
             b = &steps.at[b->parent];
-    if (!ARE_TWINS(a->arc, b->arc)) {
+    if (!are_twins(a->arc, b->arc)) {
         *PUSH(rivals) = (Rival){other->weight, steps.at[a->parent].hop, kept->rivals};
         kept->rivals = rivals.count - 1;
     }
@@ -182,7 +181,7 @@ static void extend(Question *q, const Reply *reply, int parent, const Way *way, 
     int at = from.hop + way->length;
     double chance = way->chance;
     if (at >= reply->hop) {
-        if (at > reply->hop || get(&distances, way->arc, NULL) == NONE) return;
+        if (at > reply->hop || distance_of(way->arc) == NONE) return;
     } else if (way->far == (parent ? steps.at[from.parent].node : q->back))
         return;
     else if (q->asked[at])
@@ -212,7 +211,7 @@ static int find_way(Question *q, const Reply *reply) {
             const Way *way = responder_estimate->ways;
             if (left < reply->known_hops) {
                 for (; way < responder_estimate->ways + responder_estimate->width; way++) {
-                    int distance = get(&distances, way->far, NULL);
+                    int distance = distance_of(way->far);
                     if (distance != NONE && distance <= left) extend(q, reply, beam[i], way, known);
                 }
                 continue;

@@ -25,7 +25,14 @@ static PyTypeObject *NodeType, *ArcType, *InterfaceType, *LinkType;
 #define WHOLE(object, field) PyLong_AsLong(OF(object, field))
 #define PRICE(node) PyFloat_AsDouble(OF(node, Node_price))
 #define WAYS_IN(node) ((PyListObject *)OF(node, Node_before))
-#define ARE_TWINS(a, b) (PySet_GET_SIZE(OF(a, Arc_twins)) && PySet_Contains(OF(a, Arc_twins), b))
+
+/* PySet_Contains would fetch `other`, which for a hub's hundred arcs is most of the work. */
+static int are_twins(Arc *arc, Arc *other) {
+    const PySetObject *twins = (PySetObject *)OF(arc, Arc_twins);
+    for (Py_ssize_t i = 0; twins->used && i <= twins->mask; i++)
+        if (twins->table[i].key == other) return 1;
+    return 0;
+}
 
 static int find_type(PyObject *graph, const char *name, PyTypeObject **type) {
     return (*type = (PyTypeObject *)PyObject_GetAttrString(graph, name)) != NULL;

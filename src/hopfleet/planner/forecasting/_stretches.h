@@ -60,7 +60,7 @@ static double doubt_about(const ResponderEstimate *responder_estimate, Arc *arc)
     const Way *own = way_over(responder_estimate, arc);
     double balanced = 0;
     for (const Way *way = responder_estimate->ways; twins && way < responder_estimate->ways + responder_estimate->width; way++)
-        if (ARE_TWINS(arc, way->arc)) balanced += way->chance, twins--;
+        if (are_twins(arc, way->arc)) balanced += way->chance, twins--;
     return 1 - (own ? own->chance : 0) - balanced;
 }
 
