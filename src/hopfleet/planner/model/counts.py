@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Sequence
 
+from hopfleet.core.addresses import Address
 from hopfleet.planner.model.graph import Graph, Link
 from hopfleet.planner.probing import Prober, Row
 
@@ -11,21 +12,24 @@ class Counts:
 
     def __init__(self, prober: Prober, graph: Graph, shard: int) -> None:
         self._note, self._interfaces, self._shard = prober.note, graph.interfaces, shard
-        self._shared: dict[Link, int] = {}  # how many of its flows the other shards know of
 
     def share(self, links: Iterable[Link]) -> None:
         for link in links:
-            if (flows := link.flows - self._shared.get(link, 0)) and not any(link.between):
-                self._shared[link] = link.flows
+            if (flows := link.flows - link.shared) and not any(link.between):
+                link.shared = link.flows
                 ends = link.near.address, link.far.address, len(link.between)
                 self._note("crossed", self._shard, *ends, flows)
 
     def follow(self, rows: Sequence[Row]) -> None:
         """A successor leaves out its predecessor's: it needs those flows again, for its trees."""
-        interfaces = self._interfaces
+        # Each flow has a row of its own, and those of one search come together.
+        totals: dict[tuple[Address, Address, int], int] = {}
         for shard, near, far, gap, flows in rows:
-            if shard == self._shard or near not in interfaces or far not in interfaces:
-                continue
-            if link := interfaces[near].after.get((interfaces[far], (None,) * gap)):
+            if shard != self._shard:
+                totals[near, far, gap] = totals.get((near, far, gap), 0) + flows
+        find = self._interfaces.get
+        for (near, far, gap), flows in totals.items():
+            start, end = find(near), find(far)
+            if start and end and (link := start.after.get((end, (None,) * gap))):
                 link.cross(flows)
-                self._shared[link] = self._shared.get(link, 0) + flows
+                link.shared += flows

@@ -6,12 +6,13 @@ paths from: interfaces share a node only where they share an identity and the li
 """
 
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from hashlib import blake2s
 from typing import TypeAlias
 
 from hopfleet.core.addresses import Address, share_a_link, shared
 from hopfleet.core.job import Router
+from hopfleet.planner.constants import NETWORK_BYTES
 
 # The hops between two interfaces: None where silent, or else an address that names no router.
 Between: TypeAlias = tuple[Address | None, ...]
@@ -117,12 +118,13 @@ class Interface:
 class Link:
     """Two interfaces that answered one flow, one after the other."""
 
-    __slots__ = ("arc", "between", "far", "flows", "near")
+    __slots__ = ("arc", "between", "far", "flows", "near", "shared")
     arc: "Arc"
 
     def __init__(self, near: Interface, far: Interface, between: Between) -> None:
         self.near, self.far, self.between = near, far, between
         self.flows = 0
+        self.shared = 0  # of those flows, that the other shards know of
 
     def cross(self, flows: int = 1) -> None:
         self.flows += flows
@@ -162,6 +164,7 @@ class Graph:
         self.moves: list[Node] = []  # each node that has lost an interface, in order
         self._identities: dict[Address, Address] = {}
         self._alike: dict[Address, list[Interface]] = {}  # by identity
+        self._numbered: dict[bytes, list[Interface]] = {}  # by network
         self._apart: set[Interface] = set()
         self._listed: dict[Address, Node] = {}
         for router in inventory:
@@ -175,7 +178,14 @@ class Graph:
             node = self._listed.get(address) or Node(identity)
             found = self.interfaces[address] = Interface(address, identity, node)
             self._alike.setdefault(identity, []).append(found)
+            self._numbered.setdefault(network_of(found), []).append(found)
         return found
+
+    def links_into(self, networks: Iterable[bytes]) -> Iterator[Link]:
+        """To the interfaces that are numbered from these."""
+        for network in networks:
+            for interface in self._numbered.get(network, ()):
+                yield from interface.before
 
     def alike(self, interface: Interface) -> Iterable[Interface]:
         """Those of its identity."""
@@ -328,6 +338,10 @@ class Graph:
         arc.links.append(link)
         arc.interfaces.add(link.far)
         arc.flows += link.flows
+
+
+def network_of(interface: Interface) -> bytes:
+    return interface.address[:NETWORK_BYTES]
 
 
 def key_of(address: Address) -> int:

@@ -11,7 +11,7 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Ending
 from hopfleet.planner import constants
 from hopfleet.planner.allowance import Allowance
-from hopfleet.planner.model.graph import Arc, Graph, Interface, Link, Node
+from hopfleet.planner.model.graph import Arc, Graph, Interface, Link, Node, network_of
 from hopfleet.planner.model.last_trees import LastTree
 
 Place: TypeAlias = tuple[int, int]  # a vantage, and a hop at which its flows may pass
@@ -53,10 +53,6 @@ class Destination:
 
     def owns(self, interface: Interface) -> bool:
         return network_of(interface) in self.networks
-
-
-def network_of(interface: Interface) -> bytes:
-    return interface.address[: constants.NETWORK_BYTES]
 
 
 @dataclass(slots=True)
@@ -178,19 +174,17 @@ class Tree:
     def entrances(self) -> list[Interface]:
         """The routers that lead into the last network, on a reference path or on a branch."""
         self.refresh()
-        if not self.destination.networks:
-            return []
-        owns = self.destination.owns
-        inner = {
-            node: None
-            for node, arcs in self.next.items()
-            if any(owns(arc.links[0].far) for arc in arcs)
-        }
+        inner = {link.arc.near for link in self.own_links() if link is link.arc.links[0]}
         return [
             node.interfaces[0]
-            for node in inner
+            for node in filter(inner.__contains__, self.next if inner else ())
             if any(arc.near not in inner for arc in self.ways_in(node))
         ]
+
+    def own_links(self) -> list[Link]:
+        """Of its steps, into the last network. That has few interfaces, and a tree thousands."""
+        links = self._graph.links_into(self.destination.networks)
+        return [link for link in links if link.arc in self._steps]
 
     def ways_in(self, node: Node) -> list[Arc]:
         return self._before.get(node, [])

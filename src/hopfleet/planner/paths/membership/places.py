@@ -15,8 +15,8 @@ from hopfleet.core.arrays import Array
 from hopfleet.core.findings import LimitKind
 from hopfleet.planner import constants
 from hopfleet.planner.allowance import PREFIX_PROBES
-from hopfleet.planner.model.graph import Arc, Interface, Node
-from hopfleet.planner.model.tree import Tree, network_of
+from hopfleet.planner.model.graph import Arc, Interface, Node, network_of
+from hopfleet.planner.model.tree import Tree
 from hopfleet.planner.paths.tracing.tracer import Tracer
 from hopfleet.planner.probing import Footprint
 

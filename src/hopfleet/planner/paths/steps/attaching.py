@@ -42,12 +42,11 @@ class Border:
         tree.refresh()
         owns = tree.destination.owns
         firsts = [arcs[0] for ingress in tree.ingresses if (arcs := tree.next.get(ingress.node))]
-        forks = tree.next.values() if tree.destination.networks else ()
-        own = [arcs[0] for arcs in forks if any(map(owns, arcs[0].interfaces))]
         tail = 2  # arcs: into the last hop, and from there to the end
         if 2 * sum(owns(first.links[0].far) for first in firsts) > len(firsts):
-            own, tail = [], constants.USUAL_TAIL  # the addresses say nothing
+            tail = constants.USUAL_TAIL  # the addresses say nothing
             tree.destination.networks.clear()
+        own = [k.arc for k in tree.own_links() if k.arc is tree.next[k.arc.near][0]]
         own += _last_arcs(tree, tail)
         self._inner |= {arc.links[0].near for arc in own}
         self._revisions = -1

@@ -8,8 +8,8 @@ from hopfleet.core.probes import Outcome
 from hopfleet.evidence import ends
 from hopfleet.evidence.trace import Trace, is_from_host
 from hopfleet.planner import constants
-from hopfleet.planner.model.graph import THE_TARGET, Interface
-from hopfleet.planner.model.tree import Tree, network_of
+from hopfleet.planner.model.graph import THE_TARGET, Interface, network_of
+from hopfleet.planner.model.tree import Tree
 from hopfleet.planner.paths.tracing.proving import router_of
 from hopfleet.planner.paths.tracing.tracer import Tracer
 from hopfleet.planner.probing import Flow, Unsent

@@ -8,8 +8,8 @@ from hopfleet.core.findings import Ending
 from hopfleet.core.tasks import Future, Task
 from hopfleet.planner import constants
 from hopfleet.planner.forecasting.forecast import Advice, Step
-from hopfleet.planner.model.graph import Arc, Between, Interface, Link
-from hopfleet.planner.model.tree import Evidence, Tree, network_of
+from hopfleet.planner.model.graph import Arc, Between, Interface, Link, network_of
+from hopfleet.planner.model.tree import Evidence, Tree
 from hopfleet.planner.paths.tracing.reading import Reading
 from hopfleet.planner.paths.tracing.silences import placing_probe
 from hopfleet.planner.paths.tracing.tracer import Tracer
