@@ -76,14 +76,31 @@ static int write_wish(PyObject *claim, Wish *wish) {
     return PyErr_Occurred() ? -1 : 0;
 }
 
+static void fetch_nested(PyObject *object, int depth) {
+    if (!depth) __builtin_prefetch(object), __builtin_prefetch((char *)object + 48);
+    for (Py_ssize_t i = 0; depth && PyTuple_CheckExact(object) && i < Py_SIZE(object); i++)
+        fetch_nested(PyTuple_GET_ITEM(object, i), depth - 1);
+    __asm__ volatile(""); /* or GCC drops calls to functions that only prefetch */
+}
+
+/* Ask memory for the next rows, one level of their tuples in each pass. Most have left the cache. */
+static void fetch_rows(PyObject *rows, Py_ssize_t first, int levels) {
+    enum { ROWS = 16 };
+    for (int depth = 0; first % ROWS == 0 && depth < levels; depth++)
+        for (Py_ssize_t i = first; i < first + ROWS && i < PyList_GET_SIZE(rows); i++)
+            fetch_nested(PyList_GET_ITEM(rows, i), depth);
+}
+
 static PyObject *pack(PyObject *module, PyObject *args) {
     const Wish largest = {.joined = MOST_STREAMS, .named = MOST_NAMED};
     PyObject *claims, *packed = NULL;
     if (!PyArg_ParseTuple(args, "O!", &PyList_Type, &claims)) return NULL;
     char *start = PyMem_Malloc(PyList_GET_SIZE(claims) * size_of(&largest)), *end = start;
     if (!start) return PyErr_NoMemory();
-    for (Py_ssize_t i = 0; i < PyList_GET_SIZE(claims); i++, end += size_of((Wish *)end))
+    for (Py_ssize_t i = 0; i < PyList_GET_SIZE(claims); i++, end += size_of((Wish *)end)) {
+        fetch_rows(claims, i, 4);
         if (write_wish(PyList_GET_ITEM(claims, i), (Wish *)end)) break;
+    }
     if (!PyErr_Occurred()) packed = PyBytes_FromStringAndSize(start, end - start);
     PyMem_Free(start);
     return packed;
@@ -96,6 +113,7 @@ static PyObject *pack_answers(PyObject *module, PyObject *args) {
         return NULL;
     for (Py_ssize_t i = 0; packed && i < PyList_GET_SIZE(answers); i++) {
         Answer *answer = memset((Answer *)PyBytes_AS_STRING(packed) + i, 0, sizeof *answer);
+        fetch_rows(answers, i, 2);
         if (!PyArg_ParseTuple(PyList_GET_ITEM(answers, i), "LOhb|fbI", &answer->id, &responder,
                               &answer->vantage, &answer->is_refused, &answer->delay_s,
                               &answer->reply_hop_limit, &answer->flow_hop) ||

@@ -73,12 +73,17 @@ class AddressIds:
     def ids(self, addresses: Iterable[Address | None]) -> Array:
         return np.array([self.id(each) if each else NONE for each in addresses], np.int64)
 
+    def of(self, ids: Iterable[int]) -> list[Address | None]:
+        """The reverse of `ids`."""
+        addresses = self._addresses
+        return [addresses[id] if id >= 0 else None for id in ids]
+
     def rows(self, table: str, *columns: ArrayLike) -> Iterator[Row]:
         """Findings from columns, in which addresses are ids and NONE is null."""
         values = [each.tolist() for each in np.broadcast_arrays(*map(np.atleast_1d, columns))]
         for n, kind in enumerate(SCHEMAS[table].types):
             if kind == ADDRESS:
-                values[n] = [self._addresses[id] if id >= 0 else None for id in values[n]]
+                values[n] = self.of(values[n])
         return zip(*values, strict=True)
 
 

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from dataclasses import dataclass
+from itertools import pairwise
 from typing import Any
 
 import numpy as np
@@ -146,11 +147,11 @@ class Waves:
     def _footprints(self, count: int, expected: ArrayLike, chance: ArrayLike) -> list[Footprint]:
         tables = [np.reshape(it, (-1, 1)) if np.ndim(it) < 2 else it for it in (expected, chance)]
         ids, chances, _ = np.broadcast_arrays(*tables, np.empty((count, 1)))
-        names = self._prober.addresses
-        return [
-            tuple([(names[id] if id >= 0 else None, c) for id, c in zip(*row, strict=True) if c])
-            for row in zip(ids.tolist(), chances.tolist(), strict=True)
-        ]
+        is_given = chances != 0
+        names = self._prober.addresses.of(ids[is_given].tolist())
+        pairs = tuple(zip(names, chances[is_given].tolist(), strict=True))
+        ends = is_given.sum(axis=1).cumsum().tolist()
+        return [pairs[start:end] for start, end in pairwise([0, *ends])]
 
     def _collect(self, asked: tuple[int, ...], future: Future[Result | None]) -> None:
         it, responder = future.value or _UNSENT, NONE

@@ -4,8 +4,8 @@ Only sent probes count, so waiting for a slot is free. They are counted from the
 no takeover or repair refills anything. A planner's loop that goes on must send, and so it ends.
 """
 
-from array import array
 from collections import Counter
+from typing import cast
 
 import numpy as np
 import pyarrow as pa
@@ -31,24 +31,28 @@ ALIAS_PROBES = 2_000  # to one address; most get 10, and a hub's first is compar
 _CENSUS, _ALIAS = "census", "alias"
 _RESERVED = _CENSUS, RECHECK, "meaning"
 _APART_S = np.float64(1e6)  # longer than any round
+# A probe needs most of its prefix's, and each fetch from memory costs more than all the sums.
+_ACCOUNT = np.dtype(
+    [("until", "f8"), ("waited_s", "f4"), ("block", "i4"), ("probes", "i4"), ("reserve", "i4")]
+)
 _FREE = "check"  # whether a vantage hears; each follows a silence that some block has paid for
 
 
 class Credit:
     def __init__(self, prober: Prober, job: Job) -> None:
         self._prober, self._last_id, targets = prober, 0, job.targets
-        blocks, block_of = list(all_blocks(targets)), np.zeros(len(targets), np.int32)
+        blocks, accounts = list(all_blocks(targets)), np.zeros(len(targets), _ACCOUNT)
         for number, block in enumerate(blocks):
-            block_of[block] = number
+            accounts["block"][block] = number
         tree = TREE_PROBES + TREE_PROBES_PER_VANTAGE * len(job.vantages)
         sizes = np.array([*map(len, blocks)])
         # What is left. Views are several times quicker than arrays for one item at a time.
-        self._block_of = block_of.data
+        accounts["probes"], accounts["reserve"] = tree, RESERVE
+        self._block_of = accounts["block"].data
         self._blocks = (tree * np.sqrt(sizes) + MEMBER_PROBES * sizes).astype(np.int64).data
-        self._prefixes = np.full(len(targets), tree, np.int32).data
-        self._reserves = np.full(len(targets), RESERVE, np.int32).data
-        self._waited_s = array("f", [0]) * len(targets)
-        self._waited_until = array("d", [0]) * len(targets)
+        self._prefixes, self._reserves = accounts["probes"].data, accounts["reserve"].data
+        self._waited_s = cast("memoryview[float]", accounts["waited_s"].data)
+        self._waited_until = cast("memoryview[float]", accounts["until"].data)
         self._doubted: set[int] = set()
         self._aliased = Counter[Address]()
 

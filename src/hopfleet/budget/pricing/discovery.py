@@ -96,7 +96,7 @@ class Discovery:
 
     def release(self, request: Request) -> None:
         """It has been answered, or will not be sent."""
-        if (sent := self._sent.get(lane := getattr(request, "lane", b""))) and request in sent:
+        if (lane := request.lane) and (sent := self._sent.get(lane)) and request in sent:
             sent.remove(request)
             self._answered[lane] = None
             if not sent:
@@ -163,7 +163,7 @@ class Discovery:
     def take_timeout(self, request: Request) -> None:
         """One that has waited long leaves its place at once."""
         self._doubt_expiry(request)
-        if request.slot + LATE_S <= self._now and hasattr(request, "lane"):
+        if request.slot + LATE_S <= self._now and request.lane:
             self._answered[request.lane] = None
 
     def take_silence(self, request: Request) -> None:

@@ -40,10 +40,13 @@ class Request(Future[Result | None]):
     claim: int  # its latest
     trusted_way: bytes  # empty, unless that claim rests on a guess that had yet to fail there
     slot: float
-    lane: bytes  # see `shard.discovery`
+    lane: bytes  # see `discovery`; empty until it has taken turns there
     held_at: float  # when it began to wait there
     missed_at: float | None  # that on the calendar's clock, once its silence has been told
     is_twin: bool  # its flow had been asked at that hop before
+
+    def __init__(self) -> None:
+        self.done, self.waiter, self.lane = False, None, b""
 
 
 def toward(flow: Flow) -> int:

@@ -54,6 +54,7 @@ class Gaps:
         self._tracer, self._prober = tracer, tracer.prober
         self._ledger, self._mend = ledger, mend
         self._lasted, self._fallen = tracer.proving.lasted, tracer.proving.fallen
+        self._vouched: set[tuple[Address | None, int]] = set()  # far ends and lengths that lasted
         self.awaited: set[Gap] = set()  # some shard may still find them untrue
         self._has_news = False
         self._reopened: dict[int, float] = {}  # by prefix, when its last repair began
@@ -80,6 +81,7 @@ class Gaps:
                 self.awaited.add(gap)
             elif has_lasted:
                 self._lasted.add(gap)
+                self._vouched.add((far, length))
                 self._fallen.discard(gap)
                 self.awaited.discard(gap)
             else:
@@ -95,8 +97,7 @@ class Gaps:
     def strike(self) -> None:
         """Mend those trees. A step borrows its gap from any link to the same address."""
         if self.may_strike:
-            vouched = {gap[1:] for gap in self._lasted}
-            lost = {gap[1:] for gap in self._fallen} - vouched
+            lost = {gap[1:] for gap in self._fallen} - self._vouched
             fars = {far for _, far, _ in self._fallen}
             trees = self._ledger.showing(
                 fars, lambda gap: gap in self._fallen or gap[1:] in lost, self._prober.alive
