@@ -74,14 +74,14 @@ class Hosts:
         self._addresses: list[Address] = []
         self._listed, self._tight_listed = array("q"), array("q")  # columns
         # By column: its replies; those still to come before its identity is due; its identity's at
-        # the last look; the hop limits that its errors start with; and how far off the column lies
-        # that counts down for its identity.
-        self._counts = np.zeros((5, 0), np.int64)
+        # the last look; the hop limits that its errors start with; how far off the column lies
+        # that counts down for its identity; and its block.
+        self._counts = np.zeros((6, 0), np.int64)
         self._due: dict[Address, None] = {}
 
     def hear(self, answers: NDArray[np.void]) -> None:
         """Routers' replies, each as a `core.bookings.ANSWER`."""
-        addresses = answers["responder"].tolist()
+        addresses, known = answers["responder"].tolist(), len(self._addresses)
         for address in dict.fromkeys(addresses):
             if address not in self._columns:
                 self._columns[address] = len(self._addresses)
@@ -93,8 +93,10 @@ class Hosts:
                 self._vicinities.add(address)
         if len(self._addresses) > self._counts.shape[1]:
             self._counts = np.pad(self._counts, ((0, 0), (0, len(self._addresses))))
+        blocks = [int.from_bytes(address[:BLOCK_BYTES]) for address in self._addresses[known:]]
+        self._counts[5, known : len(self._addresses)] = blocks
         columns = np.fromiter(map(self._columns.__getitem__, addresses), np.intp)
-        replies, left, _, _, to_head = self._counts
+        replies, left, _, _, to_head, _ = self._counts
         is_error, is_timed = answers["id"] != ECHOED, answers["reply_hop_limit"] > 0
         np.add.at(replies, columns[is_error], 1)
         heads = columns + to_head[columns]
@@ -155,7 +157,7 @@ class Hosts:
 
     def _weigh(self, identity: Address) -> list[int]:
         """Set its next look, and return its columns, the busiest first."""
-        replies, left, weights, _, to_head = self._counts
+        replies, left, weights, _, to_head, _ = self._counts
         columns = sorted(self._columns_of(identity), key=replies.item, reverse=True)
         total = sum(map(replies.item, columns))
         step = min(2 * total, max(LONG_STEP, int(LEAST_GROWTH * total))) + 1
@@ -290,7 +292,7 @@ class Hosts:
             () if position.is_echoed else self._others(identity, self._converging(columns))
         ):
             theirs = self._columns_of(other)
-            if not (positions.of(theirs).is_echoed or positions.share_a_vantage(columns, theirs)):
+            if not (positions.is_echoed(theirs) or positions.share_a_vantage(columns, theirs)):
                 yield other, False
 
     def _is_telling(self, other: Address) -> bool:
@@ -330,12 +332,9 @@ class Hosts:
         near = near[weights[near] >= min(weights[column] / 2, LINKED_REPLIES)]
         votes = self._positions.votes(position, near)
         order = np.lexsort((-weights[near], -np.minimum(votes, self._sure)))
-        block = self._addresses[column][:BLOCK_BYTES]
-
-        def is_senior(other: int) -> bool:
-            return self._addresses[other].startswith(block) and weights[other] > weights[column]
-
-        return sorted(near[order[votes[order] >= 0]].tolist(), key=is_senior, reverse=True)
+        near, blocks = near[order[votes[order] >= 0]], self._counts[5]
+        is_senior = (blocks[near] == blocks[column]) & (weights[near] > weights[column])
+        return [*near[is_senior].tolist(), *near[~is_senior].tolist()]
 
     def _others(self, identity: Address, columns: list[int]) -> Iterator[Address]:
         """Their identities, until a few are outside its family."""

@@ -7,6 +7,7 @@ from typing import NamedTuple, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
+from hopfleet.core.arrays import NONE, find
 from hopfleet.core.bookings import ECHOED
 
 # A place is one number: the reply's hop limit in the high byte, and its speed in the low one. So
@@ -64,8 +65,7 @@ class Positions:
     def record(self, columns: Columns, answers: NDArray[np.void], tight: Columns) -> list[int]:
         """Take replies. Return the addresses that have just answered their last landmark, and those
         without Echoes in whose place a vantage has just seen its first reply from a `tight` one.
-
-        The last column stays empty, and stands for all beyond it.
+        Those are in order. The last column stays empty, and stands for all beyond it.
         """
         if not (kept := columns < self._most).all():
             columns, answers = columns[kept], answers[kept]
@@ -76,7 +76,8 @@ class Positions:
         rows = answers["vantage"] + LANDMARKS * ~is_echo
         firsts = columns[:0]
         if len(tight):
-            firsts = np.flatnonzero((self._table[rows, columns] == 0) & np.isin(columns, tight))
+            firsts = np.flatnonzero(self._table[rows, columns] == 0)
+            firsts = firsts[find(tight, columns[firsts]) != NONE]
         np.maximum.at(self._table, (rows, columns), seen)
         echoed = columns[is_echo]
         located: list[int] = echoed[self._table[:LANDMARKS, echoed].all(axis=0)].tolist()
@@ -98,12 +99,19 @@ class Positions:
         first = (seen[rows] > 0).argmax(axis=1)
         return Position(rows, seen[rows, first][:, None], seen_by, echoes == LANDMARKS)
 
+    def is_echoed(self, columns: Sequence[int]) -> bool:
+        """As in `of`, which reads every vantage's row."""
+        echoes = self._table[:LANDMARKS].take(columns[:COMPARED], axis=1, mode="clip")
+        return bool(echoes.any(axis=1).all())
+
     def near(self, position: Position) -> Columns:
         """The addresses that most landmarks see there, or else one of a few vantages."""
         rows, seen, _, is_echoed = position
         few = slice(LANDMARKS) if is_echoed else slice(None, None, len(rows) // (SEARCHED + 1) + 1)
-        agreed = agree(self._table[rows[few]], seen[few]).view(np.uint8)
-        return np.flatnonzero(agreed.sum(axis=0, dtype=np.uint8) > is_echoed * LANDMARKS // 2)
+        agreed = np.zeros(self._table.shape[1], np.uint8)
+        for row, place in zip(rows[few].tolist(), seen[few], strict=True):  # no copy of the rows
+            agreed += agree(self._table[row], place).view(np.uint8)
+        return np.flatnonzero(agreed > is_echoed * LANDMARKS // 2)
 
     def echoing_alike(self, position: Position, columns: Columns) -> Columns:
         """Those of the addresses that all landmarks see there."""

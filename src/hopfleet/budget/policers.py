@@ -39,6 +39,7 @@ GROWTH = 2  # of that time after a fall, and of the misses that bring a test aft
 @dataclass
 class _Vantage:
     misses: dict[float, Address] = field(default_factory=dict)  # by slot
+    recent: dict[float, None] = field(default_factory=dict)  # those slots that are not too old
     sure: set[float] = field(default_factory=set)  # of those slots
     missed: float = 0  # sure ones of late, like its inlet's replies
     unjudged: int = 0
@@ -99,12 +100,13 @@ class Policers:
         if number >= len(self._vantages):
             return True
         vantage = self._vantages[number]
-        vantage.misses[at] = address
+        vantage.misses[at], vantage.recent[at] = address, None
         if is_sure:
             vantage.sure.add(at)
             vantage.missed, vantage.unjudged = vantage.missed + 1, vantage.unjudged + 1
         if len(vantage.misses) > KEPT_MISSES:
             del vantage.misses[first := next(iter(vantage.misses))]
+            vantage.recent.pop(first, None)
             vantage.sure.discard(first)
             vantage.since = max(vantage.since, first)
         if not vantage.test and vantage.unjudged >= (1 if vantage.is_stepping else LOOK_MISSES):
@@ -142,7 +144,9 @@ class Policers:
         """While it heard nothing from several routers, as in a stall, its misses were its own."""
         replies = np.frombuffer(self._log(self.inlets[number], ROUTER_REPLIES), PROBE)
         heard_at = np.sort(replies["at"][replies["delay_s"] < 2 * LONGEST_DELAY_S])
-        slots = [at for at in vantage.misses if at > self._routers.now - SIFTED_S]
+        since = self._routers.now - SIFTED_S
+        slots = [at for at in vantage.recent if at > since]
+        vantage.recent = dict.fromkeys(slots)
         runs = defaultdict(list)
         for at, run in zip(slots, heard_at.searchsorted(slots).tolist(), strict=True):
             runs[run].append(at)
