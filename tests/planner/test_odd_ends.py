@@ -95,6 +95,26 @@ def test_a_lowered_refusal_from_a_loopback_is_no_further_hop(
     assert result.path() == "gw0 up0 core agg edge"
 
 
+@pytest.mark.parametrize(("refusals", "for_s"), [(1, 30), (2, 15)])
+def test_nor_if_all_packets_are_lost_while_that_is_tested(tmp_path, monkeypatch, refusals, for_s):
+    drawing = Drawing().sites("core agg edge", 1, 3, [Fate.UNREACHABLE])
+    network = drawing.set("edge", quirks=Quirk.LOWERS_FIRST).network()
+    network.prefixes["code"], draft, refused_s = 0, Routers.draft, []
+
+    def blacked_out(self, *probe):
+        sent_s, answer = probe[-1], draft(self, *probe)
+        if len(refused_s) == refusals:
+            return None if 0 < sent_s - refused_s[-1] < for_s else answer
+        if answer and answer.outcome == Outcome.UNREACHABLE:
+            refused_s.append(sent_s)
+        return answer
+
+    monkeypatch.setattr(Routers, "draft", blacked_out)
+    result = Round(network, network.job(), tmp_path, drawing.names)
+    assert result.ends() == {("unreachable", "edge", 5)}
+    assert result.path() == "gw0 up0 core agg edge"
+
+
 def test_a_router_that_refuses_in_place_of_its_time_exceeded_is_not_the_one_before(tmp_path):
     drawing = Drawing().sites("core agg# edge#", 30, 1, [Fate.UNREACHABLE])
     network = drawing.set("edge#", quirks=Quirk.FORWARDS_EXPIRED, echoes=True).network()

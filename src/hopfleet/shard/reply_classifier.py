@@ -18,6 +18,7 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.findings import NO_PREFIX, Purpose
 from hopfleet.core.probes import ADDRESS_UNREACHABLE, MAX_HOP_LIMIT, Method, Outcome, Result
 from hopfleet.core.tasks import Task, Work
+from hopfleet.evidence import outages
 from hopfleet.evidence.trace import distance, is_from_host, is_hosts_own, may_be_refuser
 from hopfleet.planner import constants
 from hopfleet.planner.probing import Flow, Footprint, Prober
@@ -51,20 +52,25 @@ class ReplyClassifier:
             return structs.replace(reply, outcome=Outcome.REACHED)
         return reply
 
-    def _verdict(
+    async def _verdict(
         self, test: _Test, flow: Flow, reply: Result, table: str, *row: object
-    ) -> Task[bool]:
+    ) -> bool:
         async def judge(own: Flow) -> bool:
             self._own.add(own)
             if holds := await test(own, reply):
                 self._prober.note(table, *row)
+            elif own.vantage not in self._prober.alive:  # another will have to find out
+                del self._verdicts[row]
             self._own.remove(own)
             return holds
 
-        if row not in self._verdicts:
-            own = replace(flow, results={}, purpose=Purpose.MAP, rank=0)
-            self._verdicts[row] = self._prober.tasks.spawn(judge(own))
-        return self._verdicts[row]
+        while True:
+            if row not in self._verdicts:
+                own = replace(flow, results={}, purpose=Purpose.MAP, rank=0)
+                self._verdicts[row] = self._prober.tasks.spawn(judge(own))
+            holds = await (verdict := self._verdicts[row])
+            if self._verdicts.get(row) is verdict or flow.vantage not in self._prober.alive:
+                return holds
 
     async def _is_host(self, flow: Flow, reply: Result) -> bool:
         """Then its Port Unreachable for the next hop limit says that one hop was to spare."""
@@ -108,13 +114,27 @@ class ReplyClassifier:
     ) -> Result | None:
         """A router that seeks a neighbour answers at both hops. So another's answer may have come
         by a per-packet balancer's branch of another length."""
+        footprint = [(refusal.responder, chance)]
         for _ in range(BRANCH_TRIES if refusal.code == ADDRESS_UNREACHABLE else 1):
-            answer = await self._ask(flow, hop, [(refusal.responder, chance)], wait_s)
+            answer = await self._ask(flow, hop, footprint, wait_s)
+            if not answer and await self._gets_through(flow, refusal):
+                answer = await self._ask(flow, hop, footprint, wait_s, tries=1)
             if not answer or (
                 answer.responder == refusal.responder and answer.quoted_hop_limit <= 1
             ):
                 break
         return answer
+
+    async def _gets_through(self, flow: Flow, refusal: Result) -> bool:
+        """Whether the refused probe is answered again within an outage. The verdict is for all of a
+        router's refusals, so it must not rest on a silence that every probe has met."""
+        due, footprint = outages.due(self._prober.now), [(refusal.responder, 1.0)]
+        while self._prober.now < due:
+            like = "meaning", constants.DISCOVERY_S
+            result = await self._prober.probe(flow, refusal.hop_limit, footprint, like, like[1])
+            if not result or result.responder:
+                return result is not None
+        return False
 
     async def _lies_past(self, flow: Flow, address: Address, hop: int) -> bool:
         """Then even an Echo that it ignores draws a Time Exceeded at that hop. Without such proof,
