@@ -3,8 +3,9 @@
 import pyarrow.parquet as pq
 import pytest
 
-from hopfleet.core.findings import Purpose
+from hopfleet.core.findings import Ending, Purpose
 from hopfleet.core.probes import Outcome
+from hopfleet.evidence.ends import Basis
 from tests.support.maps import Sketch, path_of, short
 
 
@@ -277,6 +278,22 @@ def test_nor_is_a_step_a_link_by_which_a_flow_came_back_to_a_router(tmp_path):
     for _ in range(10):
         sketch.hop(0, 0, 3, 3, time=1.7e9 + 42)
         sketch.hop(0, 0, 4, 2, time=1.7e9 + 42)
+    sketch.link([3, 2])
+    assert verdicts(sketch, tmp_path)[3, 2, 0] is not None
+
+
+@pytest.mark.parametrize("ending", [Ending.DARK, Ending.LOOP])
+@pytest.mark.parametrize("round_trip", [[None, None, 3, 2, 3], [None, 2, 3, 2]])
+def test_nor_one_that_was_proved_by_a_flow_that_only_stepped_back(tmp_path, ending, round_trip):
+    """Another flow has gone round that loop. The prefix may truly loop, further on."""
+    sketch = Sketch()
+    sketch.route(0, 0, [1, 2, 3, 4, 5], time=1.7e9)
+    sketch.add("ends", 0, ending, 0, 0, 5, 5, Basis.SINGLE)
+    sketch.add("outdated", 0, next(sketch.ids))
+    sketch.add("retraced", 0, next(sketch.ids))
+    sketch.probe(0, 0, round_trip, flow=7, time=1.7e9 + 50)
+    for _ in range(10):
+        sketch.probe(0, 0, [None, None, 3, 2], flow=8, time=1.7e9 + 50)
     sketch.link([3, 2])
     assert verdicts(sketch, tmp_path)[3, 2, 0] is not None
 

@@ -169,6 +169,17 @@ def test_a_loop_that_comes_and_goes_before_a_lasting_one_is_no_end(tmp_path):
     assert ends_of(tmp_path)[0][0] == "unstable"
 
 
+@pytest.mark.parametrize(("for_s", "reason"), [(10, None), (90, "unstable")])
+def test_nor_is_one_that_takes_turns_with_its_last_hops_refusal(tmp_path, for_s, reason):
+    sketch = Sketch(1)
+    sketch.probe(0, 0, [1, 2, 3, 2, 3, 2, 3], time=1.7e9 + 5)
+    for later in 0, for_s:
+        sketch.hop(0, 0, 4, 3, outcome=Outcome.UNREACHABLE, quoted_hop_limit=2, time=1.7e9 + later)
+    sketch.add("ends", 0, Ending.LOOP, 0, 0, 3, 3, Basis.SINGLE)
+    sketch.build(tmp_path)
+    assert ends_of(tmp_path)[0][0] == reason
+
+
 def test_but_the_lasting_one_is_an_end_once_the_other_has_passed(tmp_path):
     sketch = Sketch(1)
     sketch.probe(0, 0, [1, 2, 3, None, None, 2, 3, 2, 3], time=1.7e9)

@@ -95,6 +95,12 @@ class Contradictions:
         is_made_up = is_turn & is_own & (hop <= self._hops[prefix])  # its end is a later turn
         made_up = prefix[np.isin(flow, _go_round(distinct((flow << 8 | hop)[is_made_up])))]
         self._misread += lasting, distinct(made_up)
+        # A loop's last hop has refused, on and off, a probe that also went round.
+        is_refusal = is_last & is_loop & (outcome == Outcome.UNREACHABLE) & ~wavers
+        refused = prefix[is_refusal & flows.have_ever_expired()]
+        self._misread.append(
+            np.setdiff1d(refused, _brief(prefix[is_refusal], flows.time[is_refusal]))
+        )
 
         is_other = flows.has_expired & ~is_last & ~is_target & self._book.is_identity[address]
         comes_back = flows.come_back()
@@ -191,6 +197,10 @@ class _Flows:
 
     def have_switched(self) -> Array:
         return among(self._probe, self._probe[self._switches])
+
+    def have_ever_expired(self) -> Array:
+        """Whether its probe has, past the last hop."""
+        return among(self._probe, self._probe[self.has_expired & (self.past > 0)])
 
     def waver(self) -> Array:
         """Whether it has taken several ways to its last hop, or passes a per-packet balancer."""

@@ -13,10 +13,12 @@ from hopfleet.core.arrays import (
     among,
     distinct,
     find,
+    first_rows,
     hashed,
     last_rows,
     octets,
     run_starts,
+    spans,
     to_numpy,
 )
 from hopfleet.core.findings import Ending, Findings
@@ -52,14 +54,18 @@ class Turns:
     def unproved(self, heard: Answers, prefix: Array, is_old: Array) -> Array:
         """The keys of the pairs whose proof rests on such replies."""
         back = _comebacks(heard)
+        back = back[~np.isin(heard.responder[back], self._recurring)]
         key = ix.pair_key(prefix[back], heard.responder[back])
-        stands = (find(self._straight, prefix[back]) == NONE) & among(key, key[~is_old[back]])
-        stands |= find(self._ends, key) != NONE
+        loops = (find(self._straight, prefix[back]) == NONE) & among(key, key[~is_old[back]])
+        stands = loops | (is_end := find(self._ends, key) != NONE)
         stands &= ~self._is_doubted.take(prefix[back], mode="clip")
-        back = back[~stands & ~np.isin(heard.responder[back], self._recurring)]
-        if not len(back):
+        # A prefix whose answers have changed may have gone round another loop than its end's.
+        changed = np.append(prefix[is_old], prefix[_switched(heard, back[loops])])
+        is_suspect = ~stands | ~is_end & among(prefix[back], changed)
+        if not is_suspect.any():
             return np.zeros(0, np.int64)
-        back = np.union1d(back, _in_later_turns(heard, prefix, back))
+        reversals, back = self._reversals(heard, prefix, key[is_suspect]), back[~stands]
+        back = np.concatenate([back, _in_later_turns(heard, prefix, back), reversals])
         rest = heard._replace(responder=heard.responder.copy())
         rest.responder[back] = NO_HOP
         rows = np.flatnonzero(among(heard.flow, heard.flow[back]))
@@ -67,19 +73,53 @@ class Turns:
         found: Array = np.setdiff1d(with_them, without)
         return np.setdiff1d(found, proved(sight(rest)[0])) if len(found) else found
 
+    def _reversals(self, heard: Answers, prefix: Array, circling: Array) -> Array:
+        """The rows by which flows stepped back to an address that their vantage knows as nearer.
+        One end of the step is `circling`, as (prefix, address), if only for another flow."""
+        rows = np.flatnonzero(among(prefix, ix.high(circling)) & (heard.responder >= 0))
+        key = ix.pair_key(prefix[rows], heard.responder[rows])
+        turns_there = (find(self._ends, key) != NONE) & (find(self._straight, prefix[rows]) == NONE)
+        turns_there &= ~self._is_doubted.take(prefix[rows], mode="clip")
+        rows, is_circling = rows[~turns_there], among(key[~turns_there], circling)
+        probe, nearest = _probes(heard, rows), _nearest(heard, rows)
+        answers = first_rows(hashed(probe, heard.responder[rows]))
+        answers = answers[probe[answers].argsort()]
+        far = np.flatnonzero(heard.hop[rows] >= nearest + SHORTEST_TURN)
+        before = probe[far] - np.uint64(1)
+        owners, near = spans(*(probe[answers].searchsorted(k) for k in (before, probe[far])))
+        near, far = answers[near], far[owners]
+        is_back = (nearest[far] < nearest[near]) & (is_circling[near] | is_circling[far])
+        return np.compress(is_back, rows[far])
+
+
+def _probes(heard: Answers, rows: Array) -> Array:
+    probes: Array = heard.flow[rows] >> np.uint64(8) << np.uint64(8) | heard.hop[rows]
+    return probes
+
+
+def _switched(heard: Answers, rows: Array) -> Array:
+    """Those whose probe has also drawn another reply."""
+    others = np.flatnonzero(among(heard.flow, heard.flow[rows]) & (heard.responder != NONE))
+    probe = _probes(heard, others)
+    probe = np.sort(probe[first_rows(hashed(probe, heard.responder[others]))])
+    return np.compress(among(_probes(heard, rows), np.delete(probe, run_starts(probe))), rows)
+
+
+def _nearest(heard: Answers, rows: Array) -> Array:
+    """The nearest hop at which each one's vantage has met its address, toward any prefix."""
+    met = np.flatnonzero(among(heard.responder, heard.responder[rows]))
+    views = distinct(ix.pair_key(heard.vantage[met], heard.responder[met]) << 8 | heard.hop[met])
+    wanted = ix.pair_key(heard.vantage[rows], heard.responder[rows]) << 8
+    nearest: Array = views[views.searchsorted(wanted)] & 0xFF
+    return nearest
+
 
 def _in_later_turns(heard: Answers, prefix: Array, back: Array) -> Array:
     """The rows of other flows in those loops, which were asked only far out. A vantage's flows
     differ in length too, so between them only a second turn tells."""
-    rows = np.flatnonzero(np.isin(heard.responder, heard.responder[back]))
-    view = np.unique(ix.pair_key(heard.vantage[rows], heard.responder[rows]), return_inverse=True)[
-        1
-    ]
-    nearest, hop = np.full(len(rows), 255), heard.hop[rows]
-    np.minimum.at(nearest, view, hop)
-    rows = rows[hop >= nearest[view] + 2 * SHORTEST_TURN]
-    key, looped = (ix.pair_key(prefix[each], heard.responder[each]) for each in (rows, back))
-    return np.compress(np.isin(key, looped), rows)
+    key, looped = (ix.pair_key(prefix[k], heard.responder[k]) for k in (slice(None), back))
+    rows = np.flatnonzero(among(key, looped))
+    return np.compress(heard.hop[rows] >= _nearest(heard, rows) + 2 * SHORTEST_TURN, rows)
 
 
 def _comebacks(heard: Answers) -> Array:

@@ -1,0 +1,22 @@
+# A recurring loop's way back was published as a link
+
+## Cause
+The verifier voided only a reply by which a flow had *itself* come back to a router, and excused all such replies toward a prefix that truly loops.
+A walk that skips the nearer hops proves the step back without either sign. The planner does not notice, since the loop is there again when it looks.
+
+## Fix
+A reply proves nothing if it steps back to an address that its vantage knows as nearer, and any flow toward that prefix has gone round either end of the step.
+Toward a prefix that loops, that holds once its answers have changed, but not for steps at its own last hop.
+
+An end is also withheld if it is a loop whose last hop has, for longer than an outage, refused a probe that also went round. One round had published a refused target as `loop`.
+
+| rule | 8 drawn rounds with a loop that flaps; 51 with one loop of 1 to 10 s |
+|---|---|
+| before | 3 of the 8 had false links, and none of the 51 |
+| toward a looping prefix that has changed, only replies right after its last hop count | none of those 3 was cured, and 3 rounds lost true links |
+| **steps back** | 2 were cured, and no round lost a true link |
+
+These are the same saved rows, built again. In the third, the loop stood for the round's last 140 s, and was published as that prefix's end: see [limits](../../docs/limits.md#last-hops).
+
+## Tests
+`test_nor_one_that_was_proved_by_a_flow_that_only_stepped_back` and `test_nor_is_one_that_takes_turns_with_its_last_hops_refusal`.
