@@ -13,6 +13,7 @@ from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.arrays import (
     NONE,
     Array,
+    among,
     first_rows,
     hashed,
     last_rows,
@@ -99,7 +100,7 @@ class Answers:
         for tree, rows in _grouped(loose[leads], loose["prefix"][leads]).items():
             known = self.of(tree)
             # A repeat adds nothing, and must not make a finished tree seem to span a later change.
-            rows = rows[rows["is_of_end"] | ~np.isin(_places(rows), _places(known))]
+            rows = rows[rows["is_of_end"] | ~among(_places(rows), _places(known))]
             gained = rows[~rows["is_of_end"]]
             if gained["time"].max(initial=0) > now - QUIET_S:
                 self._loose.append(rows)

@@ -170,7 +170,10 @@ class Panel:
         self._uplinks: list[Place] = []  # the others, on the vantages' own hops
         # Of each place: its hop, and the numbers of its vantage, its router and its likely ones.
         self._hops, self._owners, self._numbers, self._kinds = (array("q") for _ in range(4))
-        self._likely: dict[tuple[Interface, ...], tuple[int, Place]] = {}  # with the first such
+        self._likely: dict[tuple[Interface, ...], int] = {}
+        # The numbers of all those interfaces in a row, and where each kind's begin.
+        self._priced: dict[Interface, int] = {}
+        self._likely_numbers, self._likely_starts = array("q"), array("q")
         self._routers: dict[tuple[Address, bool], tuple[int, Interface]] = {}
         self._steps: dict[tuple[Interface, int], list[Place]] = {}
         self._forks: dict[_Fork, list[Place]] = {}  # which share its prefixes
@@ -216,14 +219,20 @@ class Panel:
                     self._places.append(place)
                     self._hops.append(place.hop)
                     self._owners.append(owner)
-                    kind = self._likely.setdefault(tuple(place.likely), (len(self._likely), place))
-                    self._kinds.append(kind[0])
+                    self._kinds.append(self._kind(tuple(place.likely)))
                     self._steps.setdefault((at, bool(place.beyond) * (n + 1)), []).append(place)
             for fork, (arcs, hop) in paths.forks.items():
                 self._width += len(arcs) * (fork not in self._passers)
                 self._passers[fork] += 1
                 if fork not in self._forks and all(map(self._has, arcs)):
                     self._forks[fork] = [paths.place(hop, arcs[0].links[0].far, arcs)]
+
+    def _kind(self, likely: tuple[Interface, ...]) -> int:
+        if likely not in self._likely:
+            self._likely[likely], priced = len(self._likely), self._priced
+            self._likely_starts.append(len(self._likely_numbers))
+            self._likely_numbers.extend([priced.setdefault(each, len(priced)) for each in likely])
+        return self._likely[likely]
 
     def at(self, vantage: int, hop: int, likely: Interface) -> Place:
         if (key := (vantage, hop, likely)) not in self._given:
@@ -355,15 +364,16 @@ class Panel:
         owners, routers = np.array(self._owners), np.array(self._numbers)
         ats = [at for _, at in self._routers.values()]
         room = np.array([*map(self._room, ats)]) * (owners[-1] + 1) / each
-        prices = np.array([place.price for _, place in self._likely.values()])
+        prices = np.array([at.node.price for at in self._priced]).take(self._likely_numbers)
+        prices = np.maximum.reduceat(prices, self._likely_starts)
         is_vain = np.array([place.is_vain for place in self._places])
         # A later hop vouches for more of the way.
         hops = np.array(self._hops) - constants.OWN_HOPS
         shares: Array = hops * ~is_vain / prices[self._kinds] ** 2
         for _ in range(MOST_FILLINGS):
-            shares /= np.bincount(owners, shares)[owners] + 1e-12
+            shares /= np.bincount(owners, shares).take(owners) + 1e-12
             cuts = np.minimum((room + 1e-18) / (np.bincount(routers, shares) + 1e-18), 1)
-            shares *= cuts[routers]
+            shares *= cuts.take(routers)
             if cuts.min() > 0.999:
                 break
         return shares
