@@ -2,7 +2,6 @@
 
 from collections.abc import Iterable, Sequence
 
-from hopfleet.core.addresses import Address
 from hopfleet.planner.model.graph import Graph, Link
 from hopfleet.planner.probing import Prober, Row
 
@@ -22,14 +21,10 @@ class Counts:
 
     def follow(self, rows: Sequence[Row]) -> None:
         """A successor leaves out its predecessor's: it needs those flows again, for its trees."""
-        # Each flow has a row of its own, and those of one search come together.
-        totals: dict[tuple[Address, Address, int], int] = {}
-        for shard, near, far, gap, flows in rows:
-            if shard != self._shard:
-                totals[near, far, gap] = totals.get((near, far, gap), 0) + flows
         find = self._interfaces.get
-        for (near, far, gap), flows in totals.items():
-            start, end = find(near), find(far)
-            if start and end and (link := start.after.get((end, (None,) * gap))):
+        for shard, near, far, gap, flows in rows:
+            if shard == self._shard or not ((start := find(near)) and (end := find(far))):
+                continue
+            if link := start.after.get((end, (None,) * gap)):
                 link.cross(flows)
                 link.shared += flows

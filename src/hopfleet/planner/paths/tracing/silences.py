@@ -23,9 +23,8 @@ def placing_probe(
 ) -> _Probe | None:
     """`steps` lead on from a reply at `hop`. A number is the length of one that the flow met."""
     way = [(hop := hop + (k if isinstance(k, int) else k.length), k) for k in steps]
-    silent = [n for n, (_, k) in enumerate(way) if isinstance(k, Arc) and None in k.between]
     is_sure, inferred = True, 0
-    for number, (hop, step) in enumerate(way[: max(silent, default=-1) + 1]):
+    for number, (hop, step) in enumerate(way):
         if isinstance(step, Arc):
             if not (tree.has(step) and tree.is_measured(step)):
                 is_sure, inferred = False, number
