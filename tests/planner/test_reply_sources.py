@@ -3,6 +3,8 @@
 import numpy as np
 import pytest
 
+from hopfleet.builder.branching.reply_sources import _borrow
+from hopfleet.core.arrays import NONE
 from hopfleet.core.job import Settings
 from hopfleet.lab.emulator.tables import Source
 from tests.maps.test_branches import measure
@@ -76,3 +78,19 @@ def test_the_reply_sources_of_one_side_of_a_wide_diamond_are_no_branches(tmp_pat
         measure(sketch, 0, *ways, vantage=vantage)
     hop = path_of(sketch.build(tmp_path), 0, 0).split()[2]
     assert {*map(int, hop.strip("!").split("|"))} == {30, *others}
+
+
+def test_a_vantage_borrows_from_those_that_share_its_reply_sources_at_two_routers():
+    """In a large fleet, most have met only a few such routers."""
+    sources = np.arange(12) % 3 + np.array([[0], [10], [20]])
+    known = sources.copy()
+    known[2, 6:] = NONE
+    _borrow(known)
+    assert (known == sources).all()
+
+
+def test_but_not_from_those_that_have_others():
+    known = np.arange(12) % 3 + np.array([[0], [10], [20]])
+    known[2, ::3] = NONE
+    _borrow(known)
+    assert (known[2, ::3] == NONE).all()

@@ -149,6 +149,26 @@ def test_a_prefix_that_differs_for_one_vantage_is_told_apart(tmp_path, monkeypat
         assert wrong_pairs(drawing, ways, tmp_path / str(seed), seed) == []
 
 
+@known_issue("A stranger's silent hop")
+def test_nor_does_it_get_its_neighbours_silent_hop(tmp_path, monkeypatch):
+    monkeypatch.setattr(allowance, "BLOCK_PROBES", 0)  # as in a large origin
+    for seed in range(10):
+        drawing = Drawing(6, "gw# up#", seed)
+        announce(drawing, "wall0", 60, east)
+        announce(drawing, "wall1", 1, lambda v: east(v).replace("t3 c1 e1", "y c1 e1"))
+        result = play(drawing.set("t3", silent=True), tmp_path / str(seed), seed, one_origin=True)
+        assert "*" not in result.path(3, 60)
+
+
+@known_issue("A branch of other classes")
+def test_a_class_is_not_lent_a_side_of_a_diamond_that_it_never_takes(tmp_path):
+    for seed in range(5):
+        rest = "join r1 r2 r3 r4 r5 r6 edge#"  # the planner asks about forks near the end
+        drawing = Drawing(2, seed=seed).sites(f"core fork a|b {rest}", 4, targets=2)
+        drawing.sites(f"core fork a {rest}", targets=2)
+        assert play(drawing, tmp_path / str(seed), seed).path(0, 8).split()[4] == "a"
+
+
 def one_long_way(seed, monkeypatch):
     """Few are compared, as in a large origin. Only the last prefix's way from v1 differs."""
     monkeypatch.setattr(allowance, "BLOCK_PROBES", 0)

@@ -12,7 +12,10 @@ from hopfleet.evidence.nodes import varies
 from hopfleet.mapfile import index as ix
 from hopfleet.mapfile.arcs import arc_key, rows_under
 
-LEAST_AGREEMENT = 0.8  # between two vantages' reply sources, for one to stand in for the other
+MOST_TELLING = 64  # routers, the most widely seen, by which vantages are compared
+DISAGREEMENT = 4.0  # in nats, for each at which two have seen different reply sources
+MAJORITY = 0.8  # of the votes
+NONE_ALIKE = 0.05  # the vote for a reply source that nobody has seen
 
 
 def find_reply_sources(node: Array, links: ix.Links, seen: Array) -> tuple[ix.ReplySources, Array]:
@@ -42,16 +45,24 @@ def find_reply_sources(node: Array, links: ix.Links, seen: Array) -> tuple[ix.Re
 
 
 def _borrow(reply_sources: Array) -> None:
-    """Vantages whose replies go back the same way elsewhere tend to share a reply source here."""
+    """Vantages whose replies go back the same way elsewhere tend to share a reply source here.
+    So those that saw one vote, each by the odds that it shares the other's ways back."""
     saw = reply_sources >= 0
-    telling = reply_sources[saw.sum(axis=1) >= reply_sources.shape[1] / 2]
+    telling = reply_sources[np.argsort(-saw.sum(axis=1), kind="stable")[:MOST_TELLING]]
     heard = (telling >= 0).astype(float)
-    shown, reply_source = np.unique(telling[telling >= 0], return_inverse=True)
-    viewers = np.zeros((len(shown), reply_sources.shape[1]))
-    viewers[reply_source, np.nonzero(heard)[1]] = 1
-    agreement = viewers.T @ viewers / (heard.T @ heard + 1)
+    routers, vantages = np.nonzero(heard)
+    shown, reply_source = np.unique(telling[routers, vantages], return_inverse=True)
+    viewers, weighted = np.zeros((2, len(shown), reply_sources.shape[1]))
+    viewers[reply_source, vantages] = 1
+    # The rarer a reply source is, the more it says that two have both seen it.
+    share = viewers.sum(axis=1)[reply_source] / heard.sum(axis=1)[routers]
+    weighted[reply_source, vantages] = DISAGREEMENT - np.log(share)
+    nats = viewers.T @ weighted - DISAGREEMENT * (heard.T @ heard)
+    np.fill_diagonal(nats, 0)
+    odds = np.exp(nats - nats.max(axis=1, keepdims=True))
     for own, seen in zip(reply_sources, saw, strict=True):
-        if len(lenders := np.flatnonzero(seen)):
-            scores = agreement[:, lenders]
-            lacking = np.flatnonzero(~seen & (scores.max(axis=1) >= LEAST_AGREEMENT))
-            own[lacking] = own[lenders[scores[lacking].argmax(axis=1)]]
+        if seen.any():
+            choices, choice = np.unique(own[seen], return_inverse=True)
+            votes = odds[:, seen] @ np.eye(len(choices))[choice]
+            is_clear = ~seen & (votes.max(axis=1) > MAJORITY * (votes.sum(axis=1) + NONE_ALIKE))
+            own[is_clear] = choices[votes[is_clear].argmax(axis=1)]
