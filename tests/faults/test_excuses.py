@@ -30,14 +30,20 @@ def breaches(directory, network, reason, changes=(), candidates="agg0 edge0"):
     return [n for n, row in enumerate(rows) if any(row["prefix"] in each for each in found)]
 
 
-def test_unstable_needs_a_change_or_loss_on_its_own_way(tmp_path):
+def test_unstable_needs_a_change_on_its_own_way(tmp_path):
     network = DRAWING.network()
     withdrawn = (Change(Kind.UNREACHABLE, int(network.prefixes["route"][0]), 10),)
     lossy = replace(network, shape=reshaped(network.shape, loss=0.01))
     assert breaches(tmp_path, network, "unstable") == [0, 1, 2, 3]
     assert breaches(tmp_path, network, "unstable", withdrawn) == [2, 3]
-    assert breaches(tmp_path, lossy, "unstable") == []
     assert breaches(tmp_path, lossy, "inconclusive", withdrawn) == [0, 1, 2, 3]
+
+
+def test_loss_excuses_one_target_in_a_hundred(tmp_path):
+    network = Drawing().sites("core agg# edge#", 2, 100).network()
+    lossy = replace(network, shape=reshaped(network.shape, loss=0.01))
+    assert breaches(tmp_path, network, "unstable") == [0, 1, 2, 3]
+    assert breaches(tmp_path, lossy, "unstable") == [2, 3]
 
 
 @pytest.mark.parametrize(

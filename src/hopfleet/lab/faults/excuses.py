@@ -9,31 +9,38 @@ from hopfleet.lab.emulator.tables import Fate, Hashed
 from hopfleet.lab.emulator.truth import Step, dark_ends
 
 
+STILL_ONE_IN = 100  # of the targets, so many may be `unstable` though their routes held still
+
+
 class Excuses:
     def __init__(self, network: Network, counters: Counters) -> None:
         self._network, self._history = network, History(network, counters)
         self._has_transients = any(change.transient for change in counters.changes)
         self._ids = {network.prefix_text(n): n for n in range(len(network.prefixes))}
+        self._left = len(network.prefixes) // STILL_ONE_IN
 
     def holds(self, prefix: str, reason: str, candidates: Sequence[str]) -> bool:
+        """Ask once for each target, since loss and per-packet balancing excuse only a few."""
         if reason not in ("unstable", "ambiguous") or (n := self._ids.get(prefix)) is None:
             return False
         vantages, truth = range(len(self._network.vantages)), self._history.first
         ways = [truth.layers(vantage, n) for vantage in vantages]
         if reason == "ambiguous":
             return self._names_truth(n, ways, candidates) and self._reads_two_ways(n, ways)
-        return any(
-            self._is_lossy(way) or self._has_changed(v, n, way) for v, way in enumerate(ways)
-        )
+        if any(self._has_changed(vantage, n, way) for vantage, way in enumerate(ways)):
+            return True
+        if not any(self._is_lossy(way) or truth.balanced(way, Hashed.PACKET) for way in ways):
+            return False
+        self._left -= 1
+        return self._left >= 0
 
     def _has_changed(self, vantage: int, prefix: int, way: list[list[Step]]) -> bool:
-        """Or met a transient, or takes another branch with each packet."""
+        """Or met a transient."""
         _, *later = (
             state.layers(vantage, prefix) for state in self._history.states(vantage, prefix)
         )
         is_moved = any([*map(set, each)] != [*map(set, way)] for each in later)
-        is_fickle = self._history.first.balanced(way, Hashed.PACKET)
-        return is_moved or is_fickle or bool(later and self._has_transients)
+        return is_moved or bool(later and self._has_transients)
 
     def _is_lossy(self, way: list[list[Step]]) -> bool:
         network = self._network
