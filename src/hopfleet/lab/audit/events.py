@@ -43,6 +43,8 @@ def score_events(
         if event.kind is Kind.LOSS:
             alike = (each for each in alike if bool(each.loss) == bool(event.state))
         cause = next((each for each in alike if _has_place(network, event, each)), None)
+        if event.kind is Kind.ROUTER_DOWN and not _was_cut_off(network, event, earlier):
+            cause = None
         if cause and cause not in score.named:
             score.named[cause] = event
         elif cause or any(_is_diverted(network, event, each) for each in earlier):
@@ -68,6 +70,20 @@ def _has_place(network: Network, event: Event, change: Change) -> bool:
     mute = {each for each in ends if network.mute[each]}
     beside = {*edges["far"][np.isin(edges["near"], [*mute])].tolist()}
     return ends - mute <= named <= ends | beside
+
+
+def _was_cut_off(network: Network, event: Event, latest_first: Sequence[Change]) -> bool:
+    """Whether all links of its router were down at once, at some time since it was last normal."""
+    router, edges = network.router_of(parse(event.far or "::")), network.edges
+    links, down = {*edges["link"][edges["far"] == router].tolist()}, set[int]()
+    for change in reversed(latest_first):
+        if change.kind.value == "link_down":
+            down.add(change.subject)
+        elif change.kind.value == "link_up":
+            if links <= down and change.at_s >= event.last_normal:
+                return True
+            down.discard(change.subject)
+    return links <= down
 
 
 def _is_diverted(network: Network, event: Event, change: Change) -> bool:
