@@ -8,7 +8,6 @@ from hopfleet.lab.emulator import Counters, Network
 from hopfleet.lab.emulator.tables import Fate, Hashed
 from hopfleet.lab.emulator.truth import Step, dark_ends
 
-
 STILL_ONE_IN = 100  # of the targets, so many may be `unstable` though their routes held still
 
 
