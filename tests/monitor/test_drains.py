@@ -78,6 +78,17 @@ def test_a_drained_bundle_is_unused(tmp_path):
     assert len(watch.events[0].links) == 2
 
 
+@pytest.mark.parametrize("member", [0, 1])
+def test_a_member_of_a_drained_bundle_is_seen_to_fail(member, tmp_path):
+    scene = Scene(answering(with_spare().widen("A B", 2)).set("A B", inventory=True), tmp_path)
+    changes = (Change(Kind.METRIC, scene.link("A B") + n, cost=100) for n in range(2))
+    assert after(scene, watch := scene.watch(), *changes, seconds=30) == ["link_unused A B"]
+    assert after(scene, watch, Change(Kind.LINK_DOWN, scene.link("A B") + member)) == [
+        "link_down A B"
+    ]
+    assert not watch.run(60)
+
+
 def test_a_link_that_a_new_one_has_emptied_is_unused(tmp_path):
     drawing = answering(with_spare())
     scene = Scene(drawing, tmp_path, down="A B")

@@ -110,10 +110,21 @@ class Truth:
         mates = [now.address(a) for a, b in own if (it := id(now.address(b))) >= 0 and seen[it]]
         answering = (a for it in ends if now.routers["echoes"][it] for a in now.addresses_of(it))
         addresses = [each for each in answering if each in mates or id(each) >= 0]
+        return self.is_routed_across(link, now, addresses) and len(self.between(ends)) == 1
+
+    def is_routed_across(self, link, now, addresses):
         flows = product(range(len(now.vantages)), addresses, range(4))
         paths = (now.path(vantage, address, flow, flow) for vantage, address, flow in flows)
-        crosses = any(it and self.edges["link"][it[-1].edge] == link for it in paths)
-        return crosses and len(self.between(ends)) == 1
+        return any(it and self.edges["link"][it[-1].edge] == link for it in paths)
+
+    def why_untold(self, link, now):
+        """By all its routers' addresses, known or not."""
+        if len(self.between(ends := self.ends(link))) > 1:
+            return "in a bundle"
+        reached = [it for it in ends if self.is_routed_across(link, now, now.addresses_of(it))]
+        if not reached:
+            return "nothing is routed across"
+        return "unknown address" if now.routers["echoes"][reached].any() else "ignores probes"
 
 
 def changed(network, changes):
@@ -183,6 +194,8 @@ def score(truth, watch, made, events):
             )
             is_false = is_shown or (is_real and not event.may_be_idle)
             yield "false" if is_false else "untold", about
+            if meant and not is_false:
+                yield truth.why_untold(min(meant), now), about
 
 
 def play(make, seed, directory, episodes):
@@ -222,6 +235,10 @@ def test_failures_are_named_and_working_links_are_not(seed, tmp_path):
     found = list(play(drawn, seed, tmp_path, episodes=6))
     assert not [each for each in found if each[0] in FAULTS]
     assert "named" in dict(found)
+
+
+def test_a_member_of_a_bundle_stays_down_though_the_other_has_passed_for_idle(tmp_path):
+    assert not [each for each in play(drawn, 7003, tmp_path, episodes=1) if each[0] in FAULTS]
 
 
 if __name__ == "__main__":

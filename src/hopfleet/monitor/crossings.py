@@ -66,12 +66,13 @@ class Crossings:
         heard = await self._asker.listen(course, repeat(course.flow_hop))
         return heard is not None and far not in heard
 
-    async def sighted(self, wire: int) -> list[FlowHop]:
-        """Any probe may have met its far end."""
-        flow_hop = self._asker.sightings.get(
-            self._wires.baseline.address(self._wires.far.item(wire))
-        )
-        return await self.among(wire, filter(None, [flow_hop]))
+    async def sighted(self, wire: int, if_fresh: bool = False) -> list[FlowHop]:
+        """Any probe may have met its far end. That is fresh until another answers in its place."""
+        far = self._wires.baseline.address(self._wires.far.item(wire))
+        flow_hop = self._asker.sightings.get(far)
+        if not flow_hop or (if_fresh and self._asker.answers.get(flow_hop) != far):
+            return []
+        return await self.among(wire, [flow_hop])
 
     async def _crosses(self, wire: int, flow_hop: FlowHop, tries: int) -> bool:
         wires, baseline, ask = self._wires, self._wires.baseline, self._asker.ask

@@ -74,11 +74,14 @@ class Inspections:
         if not (flow_hops := self._spread(site.flow_hops, FIRST)):
             return Finding()
         has_sibling, fars = self.has_sibling(site), {*self.addresses_of(site.far)}
+        # In a bundle, even an idle one, a probe to any other address may take any member.
+        own = {site.far, *self._mates(site)} if self.siblings(site) else None
 
         def crosses(it: Visit) -> bool:
             """A parallel link that is in use carries none back to a router that its flows pass."""
             before, is_there = it.hops.get(it.answered_at - 1 - site.gap), it.address in fars
             is_telling = not has_sibling or (it.flow_hop in flow_hops and not is_there)
+            is_telling &= has_sibling or own is None or it.address in own
             return is_telling and self._are_one(before, site.near if is_there else site.far)
 
         def works() -> bool:
@@ -112,13 +115,17 @@ class Inspections:
     def has_sibling(self, site: Site) -> bool:
         """Whether another link between its routers may be in use. That would carry the probes to
         the link's own addresses, if they outlast its failure."""
+        is_mapped = any(each not in self._lost for each in self.siblings(site))
+        return is_mapped or any(self._takes_sibling(site, each) for each in site.courses)
+
+    def siblings(self, site: Site) -> list[int]:
+        """The map's other wires between its routers."""
         wires, baseline = self._wires, self._baseline
         near, far = baseline.id(site.near), baseline.id(site.far)
         others = wires.after(near) if NONE not in (near, far) else ()
         alike = (wires.into(it) for it in others if it != far and self._may_be_one(it, far))
         own = (it for some in alike for it in some if wires.upstream[it] == baseline.router[near])
-        is_mapped = any(not (it in self._lost or wires.ends_in_egress(it)) for it in own)
-        return is_mapped or any(self._takes_sibling(site, each) for each in site.courses)
+        return [each for each in own if not wires.ends_in_egress(each)]
 
     async def is_dead(self, sites: Sequence[Site], exits: Sequence[Site], is_cut: bool) -> bool:
         """Of the router that these links lead into and out of. None of its addresses answers, and

@@ -261,7 +261,8 @@ class Links:
             if not self._stands(loss):
                 return
             crosses = await self._crossings.among(loss.wire, self._asker.present([flow_hop]))
-            if crosses:
+            # A few flows' leaving is no proof, and the search for another wire may have met it.
+            if crosses := crosses or await self._crossings.sighted(loss.wire, if_fresh=True):
                 self._revive(loss, crosses)
             elif loss.sightings and loss.may_be_crossed:  # and so it may yet fail
                 asked = self._asker.present(loss.sightings)

@@ -86,11 +86,19 @@ class Reviews:
             return None
         site = site._replace(is_on_link=site.is_on_link and not is_met, courses=courses)
         finding = await inspections.of_link(site, is_thorough)
-        if finding.health is Health.WORKS and any(
-            it.falls_short and failure.stops(it) for it in courses
+        if finding.health is Health.WORKS and (
+            any(it.falls_short and failure.stops(it) for it in courses)
+            or await self._has_lost_a_member(failure, site, is_thorough)
         ):
             return Health.BROKEN
         return finding.health if finding.is_heard else None
+
+    async def _has_lost_a_member(self, failure: Failure, site: Site, is_thorough: bool) -> bool:
+        """A whole bundle has one event, which is named after any one of its links."""
+        siblings = self._inspections.siblings(site)
+        others = (it.site for it in failure.named if it.wire in siblings)
+        asked = (self._inspections.of_link(each, is_thorough) for each in others)
+        return any(each.is_gone for each in await self._prober.tasks.gather(asked))
 
     def _is_news(self, failure: Failure, health: Health | None) -> bool:
         """A later map has other routes, by which no probe need get to an unused link."""
