@@ -19,6 +19,7 @@ from hopfleet.monitor.containment import ContainedProber
 from hopfleet.monitor.courses import Course
 from hopfleet.monitor.deliveries import Deliveries
 from hopfleet.monitor.ends import Ends
+from hopfleet.monitor.intakes import Intakes
 from hopfleet.monitor.links import Links
 from hopfleet.monitor.losses import Losses
 from hopfleet.monitor.outages import Outages
@@ -47,7 +48,8 @@ class Monitor:
         self._earlier: list[Monitor] = []
         self._counted = list[int](), len(chart.wires)  # vantages, and the wires that they leave
         self._prober = ContainedProber(host)
-        self._deliveries = prober = Deliveries(self._prober)
+        self._deliveries = Deliveries(self._prober)
+        prober = Intakes(self._deliveries, chart.baseline)
         self._gate = gate = Gate(prober, chart.baseline, has_round)
         asker, samples, emit = Asker(gate, chart.wires, self._weigh), chart.samples, self._emit
         self._asker, strayed = asker, set[int]()
