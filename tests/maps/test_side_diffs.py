@@ -3,8 +3,11 @@
 import pytest
 
 from hopfleet.core.job import Focus
+from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.lab.simulator import simulate
 from hopfleet.maps.changes import render
 from hopfleet.maps.diff import diff
+from tests.support.known import known_issue
 from tests.support.maps import Sketch, ip, short
 
 CHAIN = [(2, 3), (3, 5)]
@@ -45,3 +48,10 @@ def test_a_link_that_too_few_probes_crossed_is_a_candidate_too(tmp_path, order, 
     maps = [side_map(it, tmp_path / str(n), n) for n, it in enumerate([up, down][::order], 1)]
     (cause,) = (each for each in diff(*maps).causes if each.kind == kind)
     assert {*CHAIN} <= {*ends(cause.links + cause.alternatives)}
+
+
+@known_issue("A slow side map")
+def test_one_origin_is_mapped_from_many_vantages_within_two_minutes(tmp_path):
+    """As it is from five. A side round is planned like any other."""
+    network = Drawing(60).link("core A|A2 B").sites("B e|f g|h last", 1, 10).network()
+    assert simulate(network, network.job(), tmp_path).round_s < 120

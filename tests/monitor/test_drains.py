@@ -82,10 +82,10 @@ def test_a_drained_bundle_is_unused(tmp_path):
 def test_a_member_of_a_drained_bundle_is_seen_to_fail(member, tmp_path):
     scene = Scene(answering(with_spare().widen("A B", 2)).set("A B", inventory=True), tmp_path)
     changes = (Change(Kind.METRIC, scene.link("A B") + n, cost=100) for n in range(2))
-    assert after(scene, watch := scene.watch(), *changes, seconds=30) == ["link_unused A B"]
-    assert after(scene, watch, Change(Kind.LINK_DOWN, scene.link("A B") + member)) == [
-        "link_down A B"
-    ]
+    watch = scene.watch()
+    assert after(scene, watch, *changes, seconds=30) == ["link_unused A B"]
+    failure = Change(Kind.LINK_DOWN, scene.link("A B") + member)
+    assert after(scene, watch, failure) == ["link_down A B"]
     assert not watch.run(60)
 
 

@@ -43,7 +43,8 @@ def test_a_policer_is_not_flooded(scene, got_in, rate):
 
 def test_loss_behind_a_policer_is_named(scene):
     scene.network.vantages["policer"][0] = 10
-    assert not (watch := scene.watch()).run(40)
+    watch = scene.watch()
+    assert not watch.run(40)
     watch.change(scene.lose("g0 h0", 0.2))
     assert scene.told(watch.run(180)) == ["loss g0 h0"]
 

@@ -10,6 +10,7 @@ from hopfleet.lab.emulator.tables import Fate
 from hopfleet.monitor.countings import Way
 from hopfleet.monitor.tallies import Tally
 from tests.monitor.scenes import Scene, next_round
+from tests.support.known import known_issue
 
 PAIRS = (0, 0), (1, 0)
 
@@ -53,6 +54,13 @@ def test_the_last_link_of_a_dark_target_needs_its_routers_echoes(tmp_path):
     scene = Scene(chain(Fate.DARK).set("last", echoes=True), tmp_path, watched=PAIRS)
     (watch := scene.watch()).change(scene.lose("C last", 0.15))
     assert scene.told(watch.run(180)) == ["loss C last"]
+
+
+@known_issue("Loss that gives no event")
+def test_loss_before_a_dark_targets_last_hop_that_ignores_probes_is_named(tmp_path):
+    scene = Scene(chain(Fate.DARK), tmp_path, watched=PAIRS)
+    (watch := scene.watch()).change(scene.lose("B C", 0.15))
+    assert scene.told(watch.run(180)) == ["loss B C"]
 
 
 @pytest.mark.parametrize("routers", ["last", "C last", "A C last"])
