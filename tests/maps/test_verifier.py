@@ -32,6 +32,22 @@ def test_no_path_begins_with_a_silence_where_a_lossy_router_has_answered(tmp_pat
     assert path_of(sketch.build(tmp_path), 0, 0) == path
 
 
+@pytest.mark.parametrize(("at_two", "is_placed"), [([2] * 9, False), ([2, 7] * 9, True)])
+def test_a_later_turn_of_a_passing_loop_is_no_measured_hop(tmp_path, at_two, is_placed):
+    """Where its router shares its own hop with another, it may lie on branches of two lengths."""
+    sketch = Sketch(2)
+    for each in range(2):
+        sketch.route(0, each, [1, 2, 3, 4, 5], time=1.7e9)
+    for router in at_two:
+        sketch.hop(0, 0, 2, router, time=1.7e9)
+    sketch.probe(0, 0, [1, 2, 3, 2], flow=7, time=1.7e9 + 9)
+    sketch.hop(0, 1, 4, 2, flow=8, time=1.7e9 + 9)
+    map_ = sketch.build(tmp_path)
+    for each in range(2):
+        fourth = detailed_route(map_, "v0", prefix(each)).hops[3]
+        assert (ip(2) in fourth.addresses) == is_placed
+
+
 def ends_of(map_dir):
     columns = ["reason", "last_hop", "candidates"]
     rows = pq.read_table(map_dir / "destinations.parquet", columns=columns).to_pylist()

@@ -12,7 +12,7 @@ import pyarrow.parquet as pq
 from hopfleet.builder.compact import AddressBook
 from hopfleet.builder.displacements import changed_answers
 from hopfleet.builder.selection import Selection
-from hopfleet.builder.verifier import Turns, refuted_replies
+from hopfleet.builder.verifier import Turns, refuted_replies, unproved
 from hopfleet.core.arrays import (
     NONE,
     Array,
@@ -329,6 +329,10 @@ def _write_part(
     heard = answers_of(table, responder, flows)
     mapping = (purpose == Purpose.MAP) & (prefix != NO_PREFIX)
     mapping[_moved_repeats(table, heard, is_old)] = False
+    proving = np.flatnonzero(purpose != Purpose.SAMPLE)
+    evidence = heard.take(proving)
+    circled, misplaced = turns.replies(evidence, prefix[proving], is_old[proving])
+    turned, mapping[proving[misplaced]] = unproved(evidence, circled), False
     mapped = routed & mapping
     current = ~is_old & (prefix != NO_PREFIX)
     mapping &= current
@@ -345,8 +349,6 @@ def _write_part(
         blank = Sightings(*(np.zeros_like(column[sure]) for column in earlier))
         kept = blank._replace(key=earlier.key[sure], weight=earlier.weight[sure])
         sightings = merge([sightings, kept])
-    proving = purpose != Purpose.SAMPLE
-    turned = turns.unproved(heard.take(proving), prefix[proving], is_old[proving])
     is_alias = purpose == Purpose.ALIAS
     arrived = mapping & (shown == Outcome.REACHED)
     sample = table.filter(purpose == Purpose.SAMPLE)

@@ -51,8 +51,9 @@ class Turns:
         self._ends = np.sort(ix.pair_key(prefix, book.ids(found["ends"]["last_hop"]))[rows])
         self._recurring = book.ids(found["stand_ins"]["shown"])
 
-    def unproved(self, heard: Answers, prefix: Array, is_old: Array) -> Array:
-        """The keys of the pairs whose proof rests on such replies."""
+    def replies(self, heard: Answers, prefix: Array, is_old: Array) -> tuple[Array, Array]:
+        """The rows that such loops may have drawn, which prove no link. And those that no
+        per-packet branch explains either, which place no router."""
         back = _comebacks(heard)
         back = back[~np.isin(heard.responder[back], self._recurring)]
         key = ix.pair_key(prefix[back], heard.responder[back])
@@ -63,15 +64,24 @@ class Turns:
         changed = np.append(prefix[is_old], prefix[_switched(heard, back[loops])])
         is_suspect = ~stands | ~is_end & among(prefix[back], changed)
         if not is_suspect.any():
-            return np.zeros(0, np.int64)
+            return back[:0], back[:0]
+        misplaced = self._past_their_place(heard, prefix, back[is_suspect])
         reversals, back = self._reversals(heard, prefix, key[is_suspect]), back[~stands]
-        back = np.concatenate([back, _in_later_turns(heard, prefix, back), reversals])
-        rest = heard._replace(responder=heard.responder.copy())
-        rest.responder[back] = NO_HOP
-        rows = np.flatnonzero(among(heard.flow, heard.flow[back]))
-        with_them, without = (proved(sight(each.take(rows))[0]) for each in (heard, rest))
-        found: Array = np.setdiff1d(with_them, without)
-        return np.setdiff1d(found, proved(sight(rest)[0])) if len(found) else found
+        return np.concatenate([back, _in_later_turns(heard, prefix, back), reversals]), misplaced
+
+    def _past_their_place(self, heard: Answers, prefix: Array, back: Array) -> Array:
+        """A router that always answers at its nearest hop lies on no uneven per-packet branch. So
+        if it has come `back`, there was a loop. Any such router may then have answered from a later
+        turn, toward any prefix with that last hop."""
+        if not len(looped := prefix[back[_are_fixed(heard, back)]]):
+            return back[:0]
+        toward, last_hop = ix.high(self._ends), ix.low(self._ends)
+        alike = toward[among(last_hop, last_hop[among(toward, looped.astype(np.int64))])]
+        is_near = among(prefix.astype(np.int64), np.append(alike, looped))
+        rows = np.flatnonzero(is_near & (heard.responder >= 0))
+        rows = rows[heard.hop[rows] >= _nearest(heard, rows) + SHORTEST_TURN]
+        rows = rows[find(self._ends, ix.pair_key(prefix[rows], heard.responder[rows])) == NONE]
+        return np.compress(_are_fixed(heard, rows), rows)
 
     def _reversals(self, heard: Answers, prefix: Array, circling: Array) -> Array:
         """The rows by which flows stepped back to an address that their vantage knows as nearer.
@@ -90,6 +100,18 @@ class Turns:
         near, far = answers[near], far[owners]
         is_back = (nearest[far] < nearest[near]) & (is_circling[near] | is_circling[far])
         return np.compress(is_back, rows[far])
+
+
+def unproved(heard: Answers, void: Array) -> Array:
+    """The keys of the pairs whose proof rests on those rows."""
+    if not len(void):
+        return np.zeros(0, np.int64)
+    rest = heard._replace(responder=heard.responder.copy())
+    rest.responder[void] = NO_HOP
+    rows = np.flatnonzero(among(heard.flow, heard.flow[void]))
+    with_them, without = (proved(sight(each.take(rows))[0]) for each in (heard, rest))
+    found: Array = np.setdiff1d(with_them, without)
+    return np.setdiff1d(found, proved(sight(rest)[0])) if len(found) else found
 
 
 def _probes(heard: Answers, rows: Array) -> Array:
@@ -112,6 +134,17 @@ def _nearest(heard: Answers, rows: Array) -> Array:
     wanted = ix.pair_key(heard.vantage[rows], heard.responder[rows]) << 8
     nearest: Array = views[views.searchsorted(wanted)] & 0xFF
     return nearest
+
+
+def _are_fixed(heard: Answers, rows: Array) -> Array:
+    """Whether each one's vantage has often repeated a probe that drew its address at the nearest
+    hop, and no such probe has drawn another reply."""
+    view = ix.pair_key(heard.vantage, heard.responder)
+    met = np.flatnonzero(among(view, view[rows]))
+    met = met[heard.hop[met] == _nearest(heard, met)]
+    _, first, times = np.unique(_probes(heard, met), return_index=True, return_counts=True)
+    repeated = view[met[first[times >= outages.REFUTING]]]
+    return among(view[rows], np.setdiff1d(repeated, view[_switched(heard, met)]))
 
 
 def _in_later_turns(heard: Answers, prefix: Array, back: Array) -> Array:
