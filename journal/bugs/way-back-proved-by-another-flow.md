@@ -20,3 +20,21 @@ These are the same saved rows, built again. In the third, the loop stood for the
 
 ## Tests
 `test_nor_one_that_was_proved_by_a_flow_that_only_stepped_back` and `test_nor_is_one_that_takes_turns_with_its_last_hops_refusal`.
+
+## Its replies were measured hops too
+In four of the 8 rounds, traced targets' paths listed the loop's routers beside the true ones, as if behind a per-packet balancer. Most such replies were the only one of their flow.
+
+A router behind uneven per-packet branches shares its nearest hop with others. One that has answered eight repeats there, and never gave way to another, does not. If such a router comes back in a flow, there was a loop.
+Replies from such routers, two or more hops past their nearest, then place nothing.
+
+| whose replies | traced targets that still listed one, from two vantages of those four maps |
+|---|--:|
+| only those that prove no link, toward prefixes that were traced again | 22: those that answer were never traced again |
+| toward the prefix that went round | 4 |
+| **toward all prefixes with its last hop** | 0 |
+
+Test: `test_a_later_turn_of_a_passing_loop_is_no_measured_hop`.
+
+## Still open
+A loop at the last hop itself, for 38 s in every 60, gave six targets the ending `loop`, and its way back was a link. Only silences speak against it there.
+An `unstable` target's own path can still show a loop's replies.

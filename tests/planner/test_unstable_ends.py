@@ -7,6 +7,7 @@ from hopfleet.lab.emulator import Routers
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Hashed
 from hopfleet.planner.last_hops.closing import Closing
+from tests.support.known import known_issue
 from tests.support.scripted import Round
 
 FATES = [Fate.DARK, Fate.ANSWERS, Fate.LATE_UNREACHABLE, Fate.LOOP]
@@ -78,3 +79,18 @@ def test_the_last_look_gets_past_a_router_that_only_a_rare_long_branch_showed(
     monkeypatch.setattr(Closing, "finish", closing)
     result = Round(network, network.job(), tmp_path, drawing.names, limit_s=3000)
     assert {name for _, name, _ in result.ends()} == {"edge"}
+
+
+@pytest.mark.parametrize(("at_s", "for_s", "hop"), [(7, 8, 4), (11, 3, 5)])
+def test_a_brief_loop_beside_lasting_ones_leaves_nothing(monkeypatch, tmp_path, at_s, for_s, hop):
+    result = play(monkeypatch, tmp_path, "loop", range(8), lambda s: 0 < s - at_s < for_s, hop=hop)
+    assert result.check_promises().score.paths.false_measured == 0
+
+
+@known_issue("A loop that comes and goes at a last hop")
+def test_a_loop_that_is_there_more_often_than_not_is_no_ending(monkeypatch, tmp_path):
+    for seed in range(5):
+        out = tmp_path / str(seed)
+        result = play(monkeypatch, out, "loop", range(4), lambda s: s % 60 < 52, seed, 6)
+        assert result.score.targets.wrong_ends == result.score.links.false == 0
+        monkeypatch.undo()
