@@ -18,6 +18,7 @@ from hopfleet.planner.last_hops.appeals import Appeals
 from hopfleet.planner.notebook import to_findings
 from hopfleet.planner.probing import Flows
 from tests.support.census import Count
+from tests.support.known import known_issue
 from tests.support.scripted import Round
 
 ENDINGS = {
@@ -209,3 +210,12 @@ def test_a_later_reply_from_beyond_an_end_withdraws_it(disturb, kind, is_taken_o
         assert await appeals.decide() == set(range(100, 130))
 
     prober.run(walk())
+
+
+@known_issue("A long outage among true ends")
+def test_nor_does_a_long_outage_hide_among_prefixes_that_are_truly_refused(disturb, tmp_path):
+    drawing = Drawing().sites("core agg", 1, 60, [Fate.UNREACHABLE])
+    network = as_one_origin(drawing.sites("core agg edge", 1, 3, [Fate.DARK]))
+    network.prefixes["code"] = 0
+    disturb(network, "no route", range(60, 63), 4, 0, 70)
+    assert Round(network, network.job(), tmp_path).score.targets.false_last_hops == 0
