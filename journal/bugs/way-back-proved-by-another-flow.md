@@ -16,7 +16,7 @@ An end is also withheld if it is a loop whose last hop has, for longer than an o
 | toward a looping prefix that has changed, only replies right after its last hop count | none of those 3 was cured, and 3 rounds lost true links |
 | **steps back** | 2 were cured, and no round lost a true link |
 
-These are the same saved rows, built again. In the third, the loop stood for the round's last 140 s, and was published as that prefix's end: see [limits](../../docs/limits.md#last-hops).
+These are the same saved rows, built again. In the third, the loop stood for the round's last 140 s, and was published as that prefix's end: see the [known issues](../../docs/known-issues.md#maps).
 
 ## Tests
 `test_nor_one_that_was_proved_by_a_flow_that_only_stepped_back` and `test_nor_is_one_that_takes_turns_with_its_last_hops_refusal`.
@@ -34,6 +34,9 @@ Replies from such routers, two or more hops past their nearest, then place nothi
 | **toward all prefixes with its last hop** | 0 |
 
 Test: `test_a_later_turn_of_a_passing_loop_is_no_measured_hop`.
+
+Three calm rounds of 500 prefixes (`plain`, `field`, `operators`; new seeds) had no reply that either rule applies to. One at 50 times `churn`, built with and without them, had the same links and right paths, and 5 fewer of 252,210 branches.
+Of 7 further rounds with a loop that flaps, none had a false last hop, and two had the faults below.
 
 ## Still open
 A loop at the last hop itself, for 38 s in every 60, gave six targets the ending `loop`, and its way back was a link. Only silences speak against it there.
