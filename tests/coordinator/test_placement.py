@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from itertools import permutations
 
 import pytest
 from hypothesis import given
@@ -37,6 +38,22 @@ def test_late_in_its_work_a_shard_moves_only_off_a_slow_machine():
     hosted, late = {"shard-0": "x", "shard-1": "x"}, {"shard-0": 0.8, "shard-1": 1.0}
     assert not misplaced(hosted, [HOME, Host("x", 4), Host("y", 4)], late)
     assert misplaced(hosted, [HOME, Host("x", 4, speed=0.3)], late) == ["shard-0"]
+
+
+def test_no_shard_moves_only_for_an_emptier_machine_wherever_the_keepers_go():
+    hosts = [HOME, *(Host(name, 8) for name in "vwxyz")]
+    hosted = dealt(16, hosts)
+    early = {role: 0.1 for role in hosted if role not in KEEPERS}
+    for places in permutations("vwxyz", 2):
+        assert not misplaced(hosted | dict(zip(KEEPERS, places, strict=True)), hosts, early)
+    assert not misplaced(hosted, [*hosts, Host("back", 8)], early)
+
+
+def test_a_full_machine_gives_up_the_shard_that_the_round_waits_for_least():
+    progress = {"shard-0": 0.0, "shard-1": 0.4, "shard-2": 0.2}
+    hosted, hosts = dict.fromkeys(progress, "x"), [HOME, Host("x", 2), Host("y", 8)]
+    assert misplaced(hosted, hosts, progress)[0] == "shard-1"
+    assert not misplaced(hosted | {"shard-1": "y"}, hosts, progress)
 
 
 SPEEDS, MACHINES = st.sampled_from([1, 1, 0.5, 0.1]), st.sampled_from(["", "", "m", "n"])

@@ -2,7 +2,7 @@
 
 A keeper shuns the other keeper's machine. Otherwise a role goes where it would run fastest; then
 where one machine's loss leaves other shards probing; then to a worker before the replicas, which
-have the stores to keep; then to the emptiest.
+have the stores to keep; then to the emptiest. That last reason alone moves no role that runs.
 """
 
 from collections import Counter
@@ -13,7 +13,7 @@ from hopfleet.coordinator.state import KEEPER, PAIRED_FROM, twin_of
 
 REPLICAS = ""  # as one host: `succession` deals its roles out among them
 WORTHWHILE = 1.5  # times as fast
-EARLY = 0.5  # of a shard's work. Later, what a move undoes is not worth an evener load
+EARLY = 0.5  # of a shard's work. Later, what a move undoes is not worth a lesser gain
 MOST_ON_ONE = 0.75  # of a large round's shards, whose successors are slow to start
 
 
@@ -90,7 +90,8 @@ def preferences(
 def misplaced(
     hosted: Mapping[str, str], hosts: Sequence[Host], progress: Mapping[str, float]
 ) -> list[str]:
-    """Of the roles in `progress`, those that would gain by starting again. The worst come first."""
+    """Of the roles in `progress`, those that would gain by starting again. The worst placed come
+    first, and of those the furthest ahead, since the round waits for the last."""
     found = []
     for role, done in progress.items():
         if done >= 1 or role not in hosted:
@@ -98,6 +99,7 @@ def misplaced(
         ranks = {each.name: each.rank for each in _choices(role, hosted, hosts)}
         best = next(iter(ranks.values()))
         now = ranks.get(hosted[role], best)
-        if WORTHWHILE * best.slowdown <= now.slowdown or (best < now and done < EARLY):
-            found.append((now, -done, role))
+        gains = best._replace(fill=now.fill) < now
+        if WORTHWHILE * best.slowdown <= now.slowdown or (gains and done < EARLY):
+            found.append((now, done, role))
     return [role for *_, role in sorted(found, reverse=True)]
