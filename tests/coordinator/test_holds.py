@@ -74,8 +74,10 @@ def test_a_token_that_the_backup_has_can_be_revoked_before_it_is_accepted(cluste
         cluster.crash()
         await restore(cluster, backup)
         api = SimpleNamespace(
-            _view=SimpleNamespace(store=(store := cluster.client()), config=CONFIG)
+            _view=SimpleNamespace(store=(store := cluster.client()), config=CONFIG),
+            _is_vouched_for=asyncio.Event(),
         )
+        api._is_vouched_for.set()
         await asyncio.sleep(300)
         with pytest.raises(Unavailable, match="hopfleet confirm"):
             await FleetBackend.access(api)

@@ -2,6 +2,8 @@
 
 import json
 import shutil
+from contextlib import closing, suppress
+from http.client import HTTPConnection
 
 import pytest
 
@@ -105,6 +107,27 @@ def test_snapshots_that_pass_for_a_clean_stop_lose_no_result_that_the_third_repl
     saved = receipts()
     fleet.round("cancel", "--wait")
     assert fleet.client.manifest(1).probes >= saved
+
+
+def test_a_token_that_snapshots_bring_back_is_never_accepted_while_agents_know_better(site):
+    def is_held():
+        headers = {"Host": "fleet.example", "Authorization": f"Bearer {token}"}  # no local reader
+        with closing(HTTPConnection(fleet.apis["a"])) as api, suppress(ConnectionError):
+            api.request("GET", "/v1/openapi.json", headers=headers)
+            answer = api.getresponse()
+            assert answer.status == 503
+            return b"hopfleet confirm" in answer.read()
+
+    fleet = Deployment(site, "a", "embedded", every_hours=0)
+    fleet.round("reload")
+    token = site.run("access", "grant", "gone", "--scope=operate", CONFIG).split()[-1]
+    go_back = snapshot(site, fleet)
+    site.run("access", "revoke", "gone", CONFIG)
+    revoked = fleet.until(bool)
+    fleet.until(lambda status: status.time > revoked.time + 5)
+    go_back("a")
+    fleet.start()
+    site.eventually(is_held)
 
 
 def test_a_block_that_is_in_no_backup_and_no_file_holds_until_it_is_lifted_by_name(site):

@@ -64,6 +64,7 @@ class Line:
             self._has_changed.clear()
             with suppress(RpcError):
                 if self.stream.answers:
+                    self._has_word.set()  # a restarted fleet asks before it has anything to show
                     await self.client.call(HELLO, Hello(RELEASE))
 
     async def _remind(self) -> NoReturn:

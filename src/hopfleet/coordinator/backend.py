@@ -15,10 +15,10 @@ from hopfleet.coordinator.detours import Route
 from hopfleet.coordinator.operator import ANSWER_TIMEOUT_S
 from hopfleet.coordinator.rounds import reporting
 from hopfleet.coordinator.rounds.status import gather_status
-from hopfleet.coordinator.state import HELD, LEADER
-from hopfleet.coordinator.view import ASK_TIMEOUT_S, View
+from hopfleet.coordinator.state import HELD, LEADER, read_state
+from hopfleet.coordinator.view import ASK_TIMEOUT_S, REFRESH_S, View
 from hopfleet.core import addresses
-from hopfleet.core.access import Entry
+from hopfleet.core.access import FOLLOW_S, Entry
 from hopfleet.core.bookings import TRACE_TIMEOUT_S
 from hopfleet.core.errors import OUT_OF_TIME, HopfleetError, InputError
 from hopfleet.core.events import Monitoring
@@ -45,6 +45,19 @@ class FleetBackend:
         self._view = View(config, name)
         self._catalogue = Catalogue(self._view.store)
         self._manifests: dict[int, Manifest] = {}
+        self._is_vouched_for = asyncio.Event()
+
+    async def await_leaders_word(self) -> None:
+        """After most replicas have restarted, their disks may be snapshots from before a
+        revocation. Running agents can tell, and a leader asks them before it renews the record."""
+        view = self._view
+        while view.config.source:
+            with suppress(Unavailable):
+                state, now = await read_state(view.control), await view.store.incarnations()
+                if not state.is_from_before(now, len(view.config.replicas)):
+                    break
+            await asyncio.sleep(REFRESH_S)
+        self._is_vouched_for.set()
 
     async def latest(self) -> Manifest | None:
         try:  # by the record if there is one, so that whoever sees a map finds its round over
@@ -92,6 +105,10 @@ class FleetBackend:
         return leader
 
     async def access(self) -> list[Entry]:
+        try:
+            await asyncio.wait_for(self._is_vouched_for.wait(), FOLLOW_S)
+        except TimeoutError:
+            raise Unavailable("no named token is accepted until the fleet has a leader") from None
         if self._view.config.source and (await self._view.store.highest()).is_held:
             raise Unavailable(HELD)
         return list((await self._view.store.access()).values())

@@ -98,7 +98,11 @@ async def _serve_api(config: Config, name: str, listen: str) -> None:
     from hopfleet.api.server import serving  # slow to import, and no other process needs it
 
     backend, store = FleetBackend(config, name), config.store(name)
-    async with serving(backend, listen, config.credentials, lambda: config.leaked | store.leaked):
+
+    async def follow_leaks() -> None:
         while True:
             await store.access()
             await asyncio.sleep(FOLLOW_S)
+
+    async with serving(backend, listen, config.credentials, lambda: config.leaked | store.leaked):
+        await asyncio.gather(backend.await_leaders_word(), follow_leaks())
