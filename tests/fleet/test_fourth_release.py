@@ -1,4 +1,4 @@
-"""A deployed fleet's data and its backup, as the fourth release wrote them, open whole."""
+"""A deployed fleet's data and backups, as the fourth and fifth releases wrote them, open whole."""
 
 import json
 import shutil
@@ -20,19 +20,23 @@ from tests.support.rounds import assert_receipts_are_in
 
 
 @pytest.fixture
-def site(tmp_path):
+def site(tmp_path, request):
     with ExitStack() as stack:
-        yield Site(tmp_path, stack, Network.load(unpack(tmp_path, "fourth") / "network"))
+        yield Site(tmp_path, stack, Network.load(unpack(tmp_path, request.param) / "network"))
 
 
-@pytest.mark.parametrize("source", ["data", "backup"])
+@pytest.mark.parametrize(
+    ("site", "source"),
+    [("fourth", "data"), ("fourth", "backup"), ("deployed-fifth", "backup")],
+    indirect=["site"],
+)
 def test_its_map_events_tokens_and_saved_results_are_kept(site, source, monkeypatch):
     root, answers = site.directory, site.directory / "answers"
     fleet = Deployment(site, "a", "embedded", every_hours=0)
     if source == "backup":
         fleet.stop()
-        shutil.rmtree(root / "data")
-        site.run("restore", "backup", CONFIG, "--name=a")
+        shutil.rmtree(root / "data", ignore_errors=True)
+        site.run("restore", "backup", CONFIG, "--name=a", "--lost=a")  # its port differs
         fleet.start()
         fleet.confirm("--from=a")
     assert fleet.until_up().paused

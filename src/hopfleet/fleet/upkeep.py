@@ -35,6 +35,7 @@ from hopfleet.store.backups import (
     write_contents,
 )
 from hopfleet.store.disk import SEGMENTS, Disk, mark_restored, read_marks
+from hopfleet.store.marks import Marks
 
 LOST_S = 90.0  # for the replicas that are left to come up
 
@@ -92,7 +93,10 @@ def restore(
         mark_restored(store)
         set_aside = config.data.glob(f"{name}.replaced-*/*/{STORE}")  # as by one that was cut short
         since = (read_marks(each).legacy for each in (*map(config.store_dir, outdated), *set_aside))
-        asyncio.run(Disk(store).remember(reduce(or_, since)))
+        marks = reduce(or_, since, read_marks(store))
+        if not marks.is_restored:  # the first two releases knew no generations
+            marks |= Marks(gone_back=marks.next_restore())
+        asyncio.run(Disk(store).remember(marks))
         os.sync()
         folders = (owner + end for owner in outdated for end in (CONTROL_SUFFIX, API_SUFFIX, ""))
         earlier = [path for each in folders if (path := config.data / each).exists()]
