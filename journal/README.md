@@ -171,6 +171,7 @@ Each entry gives a problem, the options that were tried, and their figures at th
 - [Testing the promises from outside](testing/fault-testing.md)
 - [An independent check of the promises](testing/independent-check.md)
 - [The fleet on separate machines](testing/separate-machines.md)
+- [Upgrading a running fleet](testing/upgrading-a-running-fleet.md)
 - [A round on real processes with wide-area delays](testing/round-over-a-wide-area.md)
 - [A second reading of the changed tests](testing/second-reading-of-changed-tests.md)
 - [Where the suite's time goes](testing/test-time.md)

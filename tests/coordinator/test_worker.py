@@ -1,4 +1,4 @@
-"""A worker whose file, or whose replica's file, is from before a move."""
+"""A worker whose replicas have moved, or have another release."""
 
 import asyncio
 from types import SimpleNamespace
@@ -8,6 +8,7 @@ import pytest
 from hopfleet.coordinator import calls
 from hopfleet.coordinator.config import Config, Worker, read_config
 from hopfleet.coordinator.worker import _Worker
+from hopfleet.core.release import RELEASE
 from hopfleet.net import Role, Server
 from tests.support.network import Switch
 from tests.support.simulated_loop import simulate
@@ -48,3 +49,21 @@ def test_it_finds_the_replicas_where_they_run_and_keeps_to_that_while_one_is_dow
         calling.cancel()
 
     simulate(scenario())
+
+
+@pytest.mark.parametrize(
+    ("release", "is_fit"), [("", False), ("0.5.1", False), (RELEASE, True), ("0.100.0", True)]
+)
+def test_it_saves_no_result_for_a_replica_that_could_not_build_a_map_of_it(
+    tmp_path, monkeypatch, release, is_fit
+):
+    text = 'credentials = "k"\ndata = "data"\n[job]\ntargets = "t"\nvantages = "v"\n'
+    (path := tmp_path / "fleet.toml").write_text(f'{text}[[replica]]\nname = "a"\nhost = "a"\n')
+
+    async def scenario():
+        monkeypatch.setattr(Config, "network", lambda _: Switch().network("w", Role.WORKER))
+        children = SimpleNamespace(pids=list, failing=None)
+        worker = _Worker(read_config(path), Worker("w", "w:1", 0, 1), children)
+        return worker._report(calls.Briefing("a", None, release=release), None)
+
+    assert simulate(scenario()).is_fit == is_fit

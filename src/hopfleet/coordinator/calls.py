@@ -61,6 +61,7 @@ class Briefing(msgspec.Struct):
     pool: int | None = None  # of its `Machine`
     replicas: list[str] = []  # their addresses; the worker's file may list more or fewer
     names: tuple[str, ...] = ()  # theirs
+    release: str = ""  # the replica's; unsaid before 0.6
 
 
 class WorkerReport(msgspec.Struct, kw_only=True):

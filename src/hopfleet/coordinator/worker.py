@@ -24,7 +24,7 @@ from hopfleet.coordinator.replicas.crew import ANSWER_S, CALL_S, SILENT_S
 from hopfleet.coordinator.replicas.fitness import CHECK_S, FAR_S, DiskCheck
 from hopfleet.coordinator.state import Duty
 from hopfleet.core.directory import Directory
-from hopfleet.core.release import RELEASE
+from hopfleet.core.release import RELEASE, is_earlier
 from hopfleet.net import Client, Peer, Refused, Server, Unavailable
 from hopfleet.relay.relay import Relay
 from hopfleet.store.transfer import together
@@ -33,6 +33,7 @@ GLANCE_S = 0.1
 SWEEP_S = 60.0
 RELAPSE_S = 600.0
 PATIENCE = 5  # checks in a row, before it gives up its roles
+AHEAD = "it has a later release, and gets no work until the replicas are upgraded"
 
 log = logging.getLogger(__name__)
 
@@ -110,13 +111,14 @@ class _Worker:
             self._briefing, self._briefed_at = briefing, self._clock()
         self._speedometer.heeds_waits &= briefing.pool != self._machine.pool
         self._count_with(self._briefing)
+        is_ahead = is_earlier(briefing.release)  # whose builder could not read its shards' results
         return calls.WorkerReport(
             name=self._me.name,
             address=self._me.address,
             release=RELEASE,
             machine=self._machine,
             speed=self._speedometer.speed,
-            trouble=self._trouble or self._children.failing,
+            trouble=AHEAD if is_ahead else self._trouble or self._children.failing,
             memories=self._relay.memories(),
             run=self._run,
         )

@@ -24,6 +24,7 @@ from hopfleet.coordinator.state import KEEPER, KEEPERS, Duty, shard_role, twin_o
 from hopfleet.coordinator.view import View
 from hopfleet.core.directory import Directory
 from hopfleet.core.history import Memory
+from hopfleet.core.release import RELEASE
 from hopfleet.net import Client, Peer, Refused, RpcError, Server, Unavailable, split_address
 
 CALL_S = 0.5  # between a worker's calls, and between those to it
@@ -248,6 +249,7 @@ class Crew:
                         self._machine.pool,
                         self._view.config.addresses,
                         self._view.config.names,
+                        RELEASE,
                     )
                     try:
                         worker.report = await worker.client.call(calls.BRIEF, word, ANSWER_S)
