@@ -192,6 +192,20 @@ def test_a_cancelled_map_that_traced_nothing_is_the_latest_but_ousts_no_other(cl
     assert simulate(scenario()) == kept
 
 
+def test_maps_that_are_held_back_neither_oust_the_latest_nor_pass_for_it(cluster):
+    async def scenario():
+        store = await rounds(cluster, 1)
+        for number in 2, 3, 4:
+            made = replace(manifest(number), held_back="2 of the 3 vantages")
+            write_manifest(built := cluster.built("map"), made)
+            await store.publish(number, number, built, epoch=1)
+            await Catalogue(store).prune(number, keep_maps=2)
+            assert await Catalogue(store).latest() == 1
+        return await cluster.client().versions(4)
+
+    assert simulate(scenario()) == [1, 3, 4]
+
+
 @pytest.mark.parametrize(
     ("maps", "kept"), [("GCC", [1, 3]), ("GGC", [2, 3]), ("GCG", [1, 3]), ("CCC", [2, 3])]
 )

@@ -88,8 +88,10 @@ class Catalogue:
 def _worth_of(manifest: Manifest) -> Worth:
     if manifest.side:
         return Worth.SIDE
+    if manifest.is_empty:
+        return Worth.EMPTY
     if not manifest.traced:
-        return Worth.EMPTY if manifest.is_empty else Worth.BLANK
+        return Worth.BLANK
     return Worth.CANCELLED if manifest.cancelled else Worth.GOOD
 
 
