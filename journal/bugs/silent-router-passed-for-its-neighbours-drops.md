@@ -23,8 +23,10 @@ The replay gave the three routers the manifest's 142, 55 and 50 misses. The whol
 
 Not taken: ignoring all misses on such ways would hide a tight router behind a balancer. Asking that a miss follow an answer closely clears no busy router, and hides limits by windows.
 
+The running round's count, in `status` and the metrics, follows the same rule: shards tell the keeper which sure misses lay on ways that waver.
+
 ## Left
-- The running round's count is the budget's own, and still calls the drawn loop's router dropping.
+- The budget still tests such a router by asking less, twice in the drawn loop's first 150 s.
 - A router that drops only on wavering ways, and has no learned limit, is not flagged. One with a limit is still charged its silent neighbour's probes.
 - A balancer whose branches never show two addresses at one hop is not seen.
 

@@ -13,6 +13,7 @@ from hopfleet.core.findings import LimitKind as Kind
 from hopfleet.core.job import Job
 from hopfleet.lab.emulator.buckets import DrainedTokens, Tokens
 from tests.budget.test_calendar import Counter, address, claim
+from tests.support.known import bounded, known_issue
 
 ROUTER, PIECE = address(100), address(101)
 
@@ -292,3 +293,51 @@ def test_misses_that_one_limit_explains_bring_no_other():
     counter.book([], misses=late)
     assert learner.missed(router := counter.calendar.routers[ROUTER].router) > 30
     assert router.limits.rates == {Kind.SOURCE: 1}
+
+
+def drops_and_limit_under_loss(rate, at_once, seed):
+    """Of a router that is asked a little too fast, while 3% of the packets are lost each way."""
+    bucket, random, drops = Tokens(rate, 5), Random(seed), []
+
+    def answers(at, *_):
+        if random.random() < 0.03:
+            return False
+        drops.append(not bucket.take(at))
+        return not drops[-1] and random.random() >= 0.03
+
+    limits = ask(20, answers, at_once=at_once)
+    return sum(drops), limits
+
+
+def test_lost_replies_do_not_hide_a_bucket():
+    drops, limits = zip(*(drops_and_limit_under_loss(30, 22, n) for n in range(12)), strict=True)
+    assert limits == ({Kind.TOTAL: 30},) * 12
+    assert np.median(drops) < 20
+
+
+@bounded("A mild limit under loss", today=7)
+def test_nor_one_that_is_barely_exceeded(most):
+    assert sum(not drops_and_limit_under_loss(40, 40, n)[1] for n in range(12)) <= most
+
+
+@known_issue("Drops on dirty networks")
+def test_pieces_that_nothing_ties_do_not_exceed_their_one_limit_together():
+    counter, pieces = new_counter(), (ROUTER, PIECE, address(102))
+    counter.calendar.learner.restore([(each, Kind.TOTAL, 1.0, PATIENCE_S) for each in pieces])
+    ask(120, answers := limited(Kind.TOTAL, 1, 1), counter, routers=pieces)
+    assert answers.drops < 30
+
+
+def test_a_silent_branch_that_takes_half_of_a_fast_flow_is_no_bucket():
+    def limits(seed, wavers):
+        random = np.random.default_rng(seed)
+        slow = np.arange(0, 60, 0.3)
+        fast = (np.array([[10], [14], [18]]) + np.arange(0, 1.2, 0.05) + 0.01).ravel()
+        is_missed = random.random(len(fast)) < 0.5
+        replies = np.array([(at, 0.01, 0, 0) for at in sorted([*slow, *fast[~is_missed]])], PROBE)
+        return explain(
+            replies, [(at, 0, False, True) for at in fast[is_missed]], 0, {}, 100, wavers
+        )
+
+    assert sum(bool(limits(seed, wavers=False)) for seed in range(40)) > 5
+    assert not any(limits(seed, wavers=True) for seed in range(40))

@@ -4,12 +4,15 @@ from random import Random
 
 import pytest
 
+from hopfleet.budget.throttles import Throttles
 from hopfleet.core.findings import LimitKind as Kind
 from hopfleet.lab.emulator import Routers
 from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.lab.emulator.tables import Fate, Hashed
 from hopfleet.lab.simulator import run, simulate
 from hopfleet.mapfile.limits import read_limits
 from tests.budget.test_learned_limits import ROUTER, among_tight_routers, ask, limited, new_counter
+from tests.support.known import bounded, known_issue
 
 
 @pytest.mark.parametrize(("lost", "seed"), [(0.5, 2), (1, 4)])
@@ -58,3 +61,19 @@ def test_a_calm_under_a_test_is_no_cure_if_a_longer_one_came_before():
 
 def test_nor_is_one_with_a_stall_in_it():
     assert not ask(45, stalls_at(2, 3.5, 5, 6.5, 20))
+
+
+@bounded("Stalls that lose every reply", today=3)
+def test_stalls_at_random_times_teach_no_limit(most):
+    starts = [[random.uniform(0, 60) for _ in range(10)] for random in map(Random, range(20))]
+    assert sum(bool(ask(60, stalls_at(*each), at_once=8)) for each in starts) <= most
+
+
+@known_issue("A silent router slows its neighbour")
+def test_a_silent_branch_of_a_per_packet_balancer_brings_no_test(tmp_path, monkeypatch):
+    drawing = Drawing(3).sites("core lb m join mute edge", 1, 16, [Fate.LOOP])
+    drawing.link("lb x y join").set("lb", hashed=Hashed.PACKET).set("mute", silent=True)
+    monkeypatch.setattr(Throttles, "begin", lambda _, throttle: tests.append(throttle))
+    network, tests = drawing.network(), []
+    simulate(network, network.job(), tmp_path, limit_s=150)
+    assert not tests

@@ -51,6 +51,13 @@ def test_egresses_behind_branches_of_three_lengths(tmp_path, silent):
     assert len({each.vicinity for each in pieces_of_hub(drawing, run)}) == 1
 
 
+@known_issue("A router that passes for a site")
+def test_and_before_silent_last_hops(tmp_path):
+    drawing = egresses_behind_uneven_ways(PortReply.NONE, silent=True).set("in", silent=False)
+    run = play(network := drawing.network(), network.job(), tmp_path, limit_s=30)
+    assert len({each.vicinity for each in pieces_of_hub(drawing, run)}) == 1
+
+
 def test_their_refusals_tie_them_though_their_echoes_come_from_elsewhere(tmp_path):
     network = (drawing := egresses_behind_uneven_ways(PortReply.COMMON, False)).network()
     run = play(network, network.job(), tmp_path, limit_s=40)

@@ -164,7 +164,7 @@ def test_findings_come_back_for_a_warm_round(tmp_path):
     of_this_round |= {"few_witnesses", "repeats", "rerouted", "displaced", "crashes", "abandoned"}
     of_this_round |= {"closed", "fragment_ids", "cutoffs", "late_refusals"}
     for_successors |= {"retraced", "rechecked", "backlogs", "silences", "gaps", "passed"}
-    for_successors |= {"refusers", "repairs"}
+    for_successors |= {"refusers", "repairs", "places"}
     for name in SCHEMAS.keys() - of_this_round - for_successors:
         saved = pa.concat_tables(batch[name] for batch in sketch.batches() if name in batch)
         assert map_.findings(name) == saved, name

@@ -19,7 +19,6 @@ from hopfleet.lab.emulator.tables import Fate, Hashed
 from hopfleet.lab.simulator import simulate
 from hopfleet.maps.loads import loads
 from hopfleet.maps.reader import Map
-from tests.support.known import known_issue
 from tests.support.maps import Sketch, ip, short
 from tests.support.released import unpack
 
@@ -215,7 +214,6 @@ def test_a_loop_with_a_silent_router_drops_nothing(half_silent_loop):
     assert found.asked - found.answered <= 5 and not found.dropping
 
 
-@known_issue("False drops while a round runs")
 def test_nor_does_it_while_the_round_runs(half_silent_loop):
     assert not any(each.is_dropping for each in half_silent_loop[1])
 

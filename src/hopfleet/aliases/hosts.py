@@ -22,6 +22,7 @@ from hopfleet.aliases.steps import Steps
 from hopfleet.aliases.vicinities import Vicinities
 from hopfleet.core.addresses import BLOCK_BYTES, Address, is_identity
 from hopfleet.core.bookings import ECHOED
+from hopfleet.core.findings import PlaceRow
 
 # An identity is looked at whenever its replies have tripled, or grown by so many and by this part.
 LONG_STEP, LEAST_GROWTH = 256, 0.25
@@ -54,6 +55,19 @@ class Standing(NamedTuple):
     is_elusive: bool = True  # it ignores Echoes or may be egresses, so its router's rest may escape
     kind: int = 0  # of alias signals; those in one place that give other kinds are other routers
 
+    def as_row(self, identity: Address) -> PlaceRow:
+        """What a successor needs. The other fields' defaults are the cautious values."""
+        return identity, self.vicinity, self.kind, self.beside, self.is_located, self.is_adrift
+
+
+def standings_in(rows: Iterable[PlaceRow]) -> dict[Address, Standing]:
+    return {
+        identity: Standing(
+            is_located=located, is_adrift=adrift, vicinity=vicinity, beside=(*beside,), kind=kind
+        )
+        for identity, vicinity, kind, beside, located, adrift in rows
+    }
+
 
 class Hosts:
     """`hosts` are the last round's, or an earlier keeper's. `tight` are the addresses of listed
@@ -78,11 +92,22 @@ class Hosts:
         # that counts down for its identity; and its block.
         self._counts = np.zeros((6, 0), np.int64)
         self._due: dict[Address, None] = {}
+        # Earlier keepers' identities, their standings, and the replies that those rested on.
+        self._former_names: Mapping[Address, Address] = {}
+        self._former: Mapping[Address, Standing] = {}
+        self.heard_before: Counter[Address] = Counter()
 
-    def hear(self, answers: NDArray[np.void]) -> None:
-        """Routers' replies, each as a `core.bookings.ANSWER`."""
-        addresses, known = answers["responder"].tolist(), len(self._addresses)
-        for address in dict.fromkeys(addresses):
+    def succeed(
+        self, names: Mapping[Address, Address], standings: Mapping[Address, Standing]
+    ) -> None:
+        """Call before any reply. Vicinities go by their first address, so they keep their names."""
+        self._former_names, self._former = names, standings
+        followed = {it.vicinity: None for own, it in standings.items() if it.vicinity != own}
+        self._add(filter(None, followed))
+
+    def _add(self, addresses: Iterable[Address]) -> None:
+        known = len(self._addresses)
+        for address in addresses:
             if address not in self._columns:
                 self._columns[address] = len(self._addresses)
                 if self._identities.is_listed(address):
@@ -95,6 +120,10 @@ class Hosts:
             self._counts = np.pad(self._counts, ((0, 0), (0, len(self._addresses))))
         blocks = [int.from_bytes(address[:BLOCK_BYTES]) for address in self._addresses[known:]]
         self._counts[5, known : len(self._addresses)] = blocks
+
+    def hear(self, answers: NDArray[np.void]) -> None:
+        """Routers' replies, each as a `core.bookings.ANSWER`."""
+        self._add(dict.fromkeys(addresses := answers["responder"].tolist()))
         columns = np.fromiter(map(self._columns.__getitem__, addresses), np.intp)
         replies, left, _, _, to_head, _ = self._counts
         is_error, is_timed = answers["id"] != ECHOED, answers["reply_hop_limit"] > 0
@@ -138,6 +167,8 @@ class Hosts:
                 continue
             position, replies = self._positions.of(columns), self._counts[0, columns].sum()
             host, standings[identity] = self._judge(identity, columns, position)
+            if self.heard_before and replies < min(self._replies_before(identity), BUSY_REPLIES):
+                host, standings[identity] = self._as_before(identity, host, standings[identity])
             if host and host != self._hosts.get(identity):
                 changed[identity] = self._hosts[identity] = host
             elif (
@@ -154,6 +185,30 @@ class Hosts:
             if host and (head := self._last_unlisted(identity)) not in looked:
                 self._due[head] = None
         return changed, standings
+
+    def _replies_before(self, identity: Address) -> int:
+        return sum([self.heard_before[each] for each in self._identities.members(identity)])
+
+    def _as_before(
+        self, identity: Address, host: Address | None, standing: Standing
+    ) -> tuple[Address | None, Standing]:
+        """Places and steps die with a keeper. So its verdicts stand until its successor has heard
+        as much. On less, a hub's pieces would seem strangers, and strangers would seem pieces."""
+        identities, name = self._identities, self._former_names.get(identity, identity)
+        was, former = self._former.get(name), self._hosts.get(identity, name)
+        if (other := identities.name_of(former)) == identity:
+            if host and was and was.is_located and not identities.is_listed(host):
+                host = None
+        elif identity not in self._hosts_of(other) and not identities.are_apart(identity, other):
+            host = former
+        if was:
+            standing = standing._replace(
+                is_located=standing.is_located or was.is_located,
+                is_adrift=standing.is_adrift or was.is_adrift,
+                vicinity=was.vicinity,
+                beside=(*dict.fromkeys(standing.beside + was.beside),),
+            )
+        return host, standing
 
     def _weigh(self, identity: Address) -> list[int]:
         """Set its next look, and return its columns, the busiest first."""

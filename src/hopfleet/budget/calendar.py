@@ -152,7 +152,7 @@ class Calendar:
         for address, vantage, refused in scheduler.watched:
             self.learner.hear(self._router(address), vantage, refused)
         scheduler.watched.clear()
-        self.learner.take_misses(booking.misses)
+        self.learner.take_misses(booking.misses, booking.wavering)
         size = max(scheduler.answering / HOP_INTERFACES, 1)
         scheduler.hop_spacing_s = self.routers.usual.slot_s / HOP_PART / size
         known = max(scheduler.answering, self._remembered, ALIAS_INTERFACES)

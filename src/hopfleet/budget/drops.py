@@ -31,9 +31,14 @@ STALL_S, STALLED_PART = 1.0, 0.25  # if more replies are late, the router is slo
 NATS = 12.0  # by which a limit must be likelier than misses at random
 NATS_PER_MISS = 3.0  # between two limits, of which one is commoner and the other explains more
 REFILLS, SURE_MISSES = 3, 2  # that it must explain, and half of the sure ones
+# A silent branch takes half of a flow's probes at any speed, so a bucket must beat a coin.
+WAVERING_NATS = 8.0
 CURE = 4  # times fewer misses
 BASELINE_S = 10.0  # before the first miss
 WINDOW_S, USED_UP, SHUT_RUN = 10.0, 0.8, 5  # a usual window; of its replies; misses in a row
+# A router of a lower rate is overrun so far that the replies that are lost do not matter.
+MILD_RATE, MILD_DROPS = 15, 6
+DEPTH_STEP = 0.25  # of a token
 
 Probes = NDArray[np.void]
 Mask = NDArray[np.bool_]
@@ -47,9 +52,11 @@ def explain(
     since: float,
     likely: dict[tuple[Kind, float], float],
     configured: float,
+    wavers: bool = False,
 ) -> dict[Kind, float]:
     """The limits that dropped the misses, which are as in `core.bookings.Miss`. All are known
-    from `since` on. `likely` has the limits that need fewer nats than others."""
+    from `since` on. `likely` has the limits that need fewer nats than others. It `wavers` if
+    most of the misses lay behind a per-packet balancer."""
     unanswered = np.array([(at, 0, vantage, refused) for at, vantage, refused, _ in misses], PROBE)
     is_kept = ~were_late(unanswered, replies)
     unanswered, misses = unanswered[is_kept], list(compress(misses, is_kept))
@@ -75,7 +82,7 @@ def explain(
             if kind not in found
             if (
                 fit := _fit(
-                    probes[rows], missed[rows], sure[rows], kind, since, rates, needed[kind]
+                    probes[rows], missed[rows], sure[rows], kind, since, rates, needed[kind], wavers
                 )
             )
         ]
@@ -89,6 +96,7 @@ def explain(
             if not found and (
                 total := _crowded_out(probes, missed, sure, since, common)
                 or _by_window(probes, missed, sure, common)
+                or _despite_loss(probes, missed, sure, since, rates[rates >= MILD_RATE], wavers)
             ):
                 found[Kind.TOTAL] = total
             break
@@ -168,7 +176,14 @@ def _largest_burst(rates: Reals) -> Reals:
 
 
 def _fit(
-    probes: Probes, missed: Mask, sure: Mask, kind: Kind, since: float, rates: Reals, needed: Reals
+    probes: Probes,
+    missed: Mask,
+    sure: Mask,
+    kind: Kind,
+    since: float,
+    rates: Reals,
+    needed: Reals,
+    wavers: bool,
 ) -> tuple[float, float, Mask] | None:
     """The best bucket's score, its rate, and the misses that it drops."""
     if sure.sum() < SURE_MISSES or missed.all():
@@ -195,6 +210,8 @@ def _fit(
     # Some deep bucket runs dry just as any spell of loss begins. A true one stays dry for long.
     holds &= given >= most[:, None] - LARGEST_BURST
     holds &= (drops * usual > lost * lucky) & (drops > lucky)
+    if wavers:
+        holds &= _beats_a_coin(drops, lucky)
     holds &= is_empty[..., sure].sum(axis=2) >= max(SURE_MISSES, sure.sum() / 2)
     scores = (drops - lucky + (NATS - needed[:, None]) / NATS_PER_MISS) * holds
     rate, deep = np.unravel_index(scores.argmax(), scores.shape)
@@ -244,6 +261,58 @@ def _by_window(probes: Probes, missed: Mask, sure: Mask, rates: Reals) -> float 
     allowed = rates * WINDOW_S
     fits = (given[runs[sure_in > 0, 0]].min() >= USED_UP * allowed) & (given.max() <= 2 * allowed)
     return float(rates[fits].max()) if fits.any() else None
+
+
+def _despite_loss(
+    probes: Probes, missed: Mask, sure: Mask, since: float, rates: Reals, wavers: bool
+) -> float | None:
+    """A reply that is lost has taken a token too. So while a bucket stays dry, the replay of its
+    replies falls ever further behind it. This is the rate that fits once those are counted."""
+    at, vantage = probes["at"], probes["vantage"]
+    counted = (at >= max(at[missed].min() - BASELINE_S, since)) & (at <= at[missed].max())
+    counted &= np.isin(vantage, vantage[missed])
+    counted[1:] &= ~missed[:-1]  # or a stall would count many times
+    if (counted & sure).sum() < 2 * MILD_DROPS or missed[counted].all():
+        return None
+    is_miss, best = missed[counted], (NATS + ODD_NATS, 0.0)
+    in_use = _in_use(probes, np.cumsum(~missed) - ~missed, Kind.TOTAL, rates)
+    most, in_use = in_use[:, ~missed].max(axis=1), in_use[:, counted]
+    excess = (in_use[:, is_miss].mean(axis=1) - in_use.mean(axis=1)) * np.sqrt(is_miss.sum())
+    may_fit = (most > 1) & (most < LARGEST_BURST) & (excess > in_use.std(axis=1))
+    for rate, seen in zip(rates[may_fit].tolist(), most[may_fit].tolist(), strict=True):
+        for deep in seen, seen - DEPTH_STEP, seen - 2 * DEPTH_STEP, np.ceil(seen - DEPTH_STEP):
+            levels = _with_lost_replies(at, missed, rate, float(deep))[counted]
+            for is_empty in levels > deep, levels > deep - DEPTH_STEP:
+                usual, lost, lucky, drops = np.bincount(2 * is_empty + is_miss, minlength=4)
+                is_sure = (sure[counted] & is_empty).sum() >= max(MILD_DROPS, drops / 2)
+                is_dry = _beats_a_coin(drops, lucky) if wavers else 2 * drops > lucky
+                if is_sure and is_dry and drops * usual > lost * lucky:
+                    best = max(best, (float(_nats(drops, lucky, lost, usual)), rate))
+    return best[1] or None
+
+
+def _with_lost_replies(at: Reals, missed: Mask, rate: float, deep: float) -> Reals:
+    """The tokens in use at each probe. A lone miss takes one if there is any, and gives it back
+    when a reply shows that it did not."""
+    levels, level, doubtful, was_missed = [], 0.0, 0, False
+    refills = rate * np.diff(at, prepend=at[0])
+    for refill, is_missed in zip(refills.tolist(), missed.tolist(), strict=True):
+        if (level := level - refill) <= 0:
+            level = doubtful = 0
+        levels.append(level)
+        if is_missed and level <= deep and not was_missed:
+            level, doubtful = level + 1, doubtful + 1
+        elif not is_missed and level > deep and doubtful:
+            doubtful -= 1
+        elif not is_missed:
+            level += 1
+        was_missed = is_missed
+    return np.array(levels)
+
+
+def _beats_a_coin(drops: Rows, lucky: Rows) -> Mask:
+    nats = (drops + lucky) * np.log(2) - _entropy(drops, lucky)
+    return np.asarray((drops > lucky) & (nats >= WAVERING_NATS))
 
 
 def _nats(drops: Rows, lucky: Rows, lost: Rows, usual: Rows) -> Reals:

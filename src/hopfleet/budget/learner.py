@@ -8,10 +8,10 @@ import numpy as np
 from hopfleet.budget import drops
 from hopfleet.budget._calendar import Account, Interface
 from hopfleet.budget.backoff import IDLE_S, USUAL_PART
-from hopfleet.budget.limits import MOST_PATIENCE, Limit, Limits, bucket
+from hopfleet.budget.limits import MOST_PATIENCE, Limit, Limits, bucket, least_patience
 from hopfleet.budget.misses import Misses
 from hopfleet.budget.policers import Policers
-from hopfleet.budget.pools import FEWEST, Pools
+from hopfleet.budget.pools import FEWEST, Pools, a_round_later
 from hopfleet.budget.routers import PUSHED_REPLIES, Router, Routers
 from hopfleet.budget.throttles import Throttle, Throttles
 from hopfleet.core.addresses import Address, is_identity
@@ -61,17 +61,19 @@ class Learner:
         self._again_at = 1  # limits
         self._missed: Counter[Address] = Counter()  # by identity, since its last rest
         self._rests: Counter[Address] = Counter()
+        self._wavering: Counter[Address] = Counter()  # sure misses, as in `Booking`
         routers.on_identified = self._follow
 
-    def restore(self, rows: Iterable[LimitRow]) -> None:
+    def restore(self, last_round: Iterable[LimitRow], saved: Iterable[LimitRow] = ()) -> None:
         """Limits that were learned before. The last row of an address and kind stands. Each
         restoring brings its trial nearer, or one that holds up few probes would never get any."""
-        standing = {row[:2]: row for row in rows}.values()
+        standing = {row[:2]: row for row in (*map(a_round_later, last_round), *saved)}.values()
         self._pools.restore(row for row in standing if row[1] == SHARED_LIMIT)
         for address, kind, rate, patience in standing:
             if rate is not None and kind != SHARED_LIMIT:
                 self._tell(address, Kind(kind), Limit(rate, patience))
                 limits = self._limits.setdefault(address, Limits(address))
+                limits.is_doubtful |= 0 < patience <= least_patience(rate)
                 limits.hold(Kind(kind), Limit(rate, max(patience // 2, RESTORED_PATIENCE)))
         self.revise()
 
@@ -96,7 +98,9 @@ class Learner:
                 gates.append(self._gate(whole, (bucket(kind, vantage), rate), kind, SHARED * rate))
         return gates
 
-    def take_misses(self, misses: list[Miss]) -> None:
+    def take_misses(self, misses: list[Miss], wavering: list[Address]) -> None:
+        if wavering:
+            self._wavering.update(wavering)
         due = {self._router(self._again.pop()): None} if self._again else {}
         self.policers.tick()
         while self._refits and self._refits[0][0] <= self._routers.now:
@@ -134,8 +138,10 @@ class Learner:
             self._impose(router, limits)
 
     def missed(self, router: Router) -> int:
-        """Its sure misses so far."""
-        return sum([self._misses.counts.get(each, 0) for each in router.addresses])
+        """Its sure misses so far. Behind a per-packet balancer they may be a silent router's, so
+        there they count only once they have taught a limit, as in the map's loads."""
+        counts, doubted = self._misses.counts, {} if router.limits else self._wavering
+        return sum([max(counts.get(a, 0) - doubted.get(a, 0), 0) for a in router.addresses])
 
     def missing_most(self, most: int) -> list[Router]:
         return [self._router(each) for each, n in self._misses.counts.most_common(most) if n]
@@ -313,7 +319,9 @@ class Learner:
         for kind in self._misses.kinds(addresses):
             self._suspects[kind].add(router.identity)
         since = max(since, self._misses.known_since(addresses))
-        found = drops.explain(replies, misses, since, self._likely(router), router.pace.budget.rate)
+        likely, configured = self._likely(router), router.pace.budget.rate
+        wavers = sum([2 * self._wavering[a] - self._misses.counts[a] for a in addresses]) > 0
+        found = drops.explain(replies, misses, since, likely, configured, wavers)
         if not (rate := found.get(Kind.TOTAL)) or len(addresses) < len(router.addresses):
             return found
         return (
@@ -430,7 +438,7 @@ class Learner:
         self._routers.doubts_inventory = len(self._misled) >= MISLED
         self._routers.is_wary = len(self._limits) > TIGHT_SHARE * known
         for kind in Kind:
-            if (limit := limits.standing.get(kind)) != self._told.get((limits.address, kind)):
+            if (limit := limits.to_save(kind)) != self._told.get((limits.address, kind)):
                 self._tell(limits.address, kind, limit)
 
     def _tell(self, address: Address, kind: Kind, limit: Limit | None) -> None:

@@ -1,8 +1,7 @@
 """The limits that a router has shown: see `drops`.
 
 A router that is held to its limit drops nothing, so nothing would show that the limit has gone. It
-therefore gets a *trial* now and then: its rate is doubled until it is the configured one, or until
-drops return.
+therefore gets a *trial* now and then: its rate is doubled a few times, or until drops return.
 """
 
 import math
@@ -17,12 +16,18 @@ from hopfleet.core.findings import LimitKind as Kind
 # further doubling; and at most.
 PATIENCE_S, TRIAL_PATIENCE, MOST_PATIENCE = 600, 40, 60_000
 TRIAL_S, URGENT_S = 10, 20
+# A trial that reaches so many times its rate ends it. No probe may ever wait for a further step.
+REFUTED = 16
 LEASED_S = 0.5  # for which earlier slots still run
 REVISED_S = 5.0  # for which the same drops may yet be explained by another kind of limit
 
 
 def bucket(kind: Kind, vantage: int) -> tuple[Kind, int]:
     return kind, vantage if kind is Kind.SOURCE else 0
+
+
+def least_patience(rate: float) -> int:
+    return max(TRIAL_PATIENCE, round(URGENT_S * rate))
 
 
 class Limit(NamedTuple):
@@ -48,6 +53,17 @@ class Limits:
     @property
     def on_trial(self) -> dict[Kind, float]:
         return {kind: it.rate for kind, it in self.standing.items() if self.rates[kind] > it.rate}
+
+    def to_save(self, kind: Kind) -> Limit | None:
+        """A doubt must outlast this keeper, or a false limit would stand round after round."""
+        limit = self.standing.get(kind)
+        return limit and Limit(limit.rate, self._patience(kind, is_urgent=False))
+
+    def _patience(self, kind: Kind, is_urgent: bool) -> int:
+        """If `is_urgent`, or if it is doubtful, a limit that has failed no trial soon gets one."""
+        rate, patience = self.standing[kind]
+        is_soon = (is_urgent or self.is_doubtful) and patience <= round(PATIENCE_S * rate)
+        return min(patience, least_patience(rate)) if is_soon else patience
 
     def learn(self, found: dict[Kind, float], now: float, missed_at: float) -> bool:
         """Whether any of these limits is news. Misses that came despite one never raise it. Only
@@ -93,17 +109,16 @@ class Limits:
                 self.hold(kind, limit)
 
     def hear(self, binding: list[Kind], vantage: int, is_urgent: bool) -> bool:
-        """Whether a reply raises one of the limits that probes wait for. If `is_urgent`, or if
-        it is doubtful, a limit that has failed no trial gets one much sooner."""
+        """Whether a reply raises one of the limits that probes wait for."""
         for kind in binding:
             self._waited[own := bucket(kind, vantage)] += 1
-            rate, patience = self.standing[kind]
+            patience = self._patience(kind, is_urgent)
             if kind in self.on_trial:  # long enough to use up a window
-                patience = max(TRIAL_PATIENCE, round(TRIAL_S * rate))
-            elif (is_urgent or self.is_doubtful) and patience <= round(PATIENCE_S * rate):
-                patience = min(patience, max(TRIAL_PATIENCE, round(URGENT_S * rate)))
+                patience = max(TRIAL_PATIENCE, round(TRIAL_S * self.standing[kind].rate))
             if self._waited[own] >= patience:
                 self.rates[kind] *= 2
+                if self.rates[kind] >= REFUTED * self.standing[kind].rate:
+                    self.lift([kind])
                 self._waited.clear()
                 return True
         return False

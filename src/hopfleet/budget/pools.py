@@ -34,6 +34,11 @@ MOST_RATES, WIDE_RATES = 1.5, 0.75
 ROUND_GROWTH, LAST_RATES = 1.1, 4.0
 
 
+def a_round_later(row: LimitRow) -> LimitRow:
+    address, kind, rate, number = row
+    return (address, kind, rate * ROUND_GROWTH, number) if rate and kind == SHARED_LIMIT else row
+
+
 @dataclass
 class _Test:
     backoff: Backoff
@@ -65,7 +70,6 @@ class Pools:
         pools: dict[int, Pool] = {}
         members: dict[Address, Pool] = {}
         for address, _, rate, number in rows:
-            rate = rate and rate * ROUND_GROWTH
             if rate and rate < LAST_RATES * self._routers.usual.budget.rate:
                 if number not in pools:
                     pools[number] = Pool(address, rate, self._number())

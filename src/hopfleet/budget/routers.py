@@ -123,6 +123,9 @@ class Routers(dict[Address, Interface]):
         self.by_identity: dict[Address, Router] = {}
         self.hottest_s = 0.0
         self.is_wary = self.doubts_inventory = False
+        # After a takeover it may be minutes until a new address is compared with any other. Its
+        # replies must not earn it a share meanwhile.
+        self.is_resumed = False
         self._hottest: Router | None = None
         self._blocks: dict[bytes, Interface] = {}
         self._vicinities: defaultdict[tuple[Hashable, float], Vicinity] = defaultdict(Vicinity)
@@ -293,7 +296,7 @@ class Routers(dict[Address, Interface]):
 
     def _resume(self, addresses: Iterable[Address]) -> None:
         for router in dict.fromkeys(self[address].router for address in addresses):
-            router.is_located |= router.replies >= LOCATED_REPLIES
+            router.is_located |= router.replies >= LOCATED_REPLIES and not self.is_resumed
             self._regroup([router])
 
     def review(self, router: Router) -> None:
@@ -347,14 +350,15 @@ class Routers(dict[Address, Interface]):
     def _part_for(self, router: Router) -> float:
         """Of its share, while it may be only a piece."""
         standing = router.standing
-        is_explored = router.replies >= EXPLORED_REPLIES and not standing.is_elusive
+        replies = 0 if self.is_resumed and not router.is_located else router.replies
+        is_explored = replies >= EXPLORED_REPLIES and not standing.is_elusive
         expected = router.queued if is_explored else min(router.queued, router.remembered)
-        load_s = (router.replies + expected * router.is_located) * self.usual.slot_s
+        load_s = (replies + expected * router.is_located) * self.usual.slot_s
         needed = load_s / (HOT_PART * max(self.hottest_s, SHORTEST_S))
         is_known = router.remembered >= LOCATED_REPLIES or not standing.is_elusive
         first = FIRST_PART + (SEEN_PART if is_known else min(standing.seen_by, SEEN_PART))
         most = ELUSIVE_PART if standing.is_elusive else EARNED_PART
-        return min(max(first + needed, min(first + router.replies / EARNING_REPLIES, most)), 1)
+        return min(max(first + needed, min(first + replies / EARNING_REPLIES, most)), 1)
 
     def _enter_vicinity(self, router: Router, name: Hashable, first_s: float) -> None:
         vicinity = router.vicinity = self._vicinities[name, first_s]

@@ -80,6 +80,7 @@ class Booking(msgspec.Struct, array_like=True):
     claims: bytes = b""  # from `budget._calendar.pack`
     answers: bytes = b""  # from `pack_answers` there
     misses: list[Miss] = []
+    wavering: list[Address] = []  # for each sure one of those that lay behind a per-packet balancer
 
 
 class Slots(msgspec.Struct, array_like=True):

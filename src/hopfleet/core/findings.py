@@ -60,6 +60,7 @@ class LimitKind(IntEnum):
 # Further rows hold the addresses that share one account, whose number stands for their patience.
 SHARED_LIMIT = 3
 LimitRow: TypeAlias = tuple[bytes, int, float | None, int]
+PlaceRow: TypeAlias = tuple[bytes, bytes | None, int, tuple[bytes, ...], bool, bool]
 
 
 class Signals(IntFlag):
@@ -251,6 +252,15 @@ SCHEMAS: dict[str, pa.Schema] = {
     "identities": _schema(address=ADDRESS, identity=ADDRESS),
     # The same for their hosts, for the next round. An identity without one has itself.
     "hosts": _schema(address=ADDRESS, identity=ADDRESS),
+    # What else holds an identity back, for the next keeper: see `aliases.hosts.Standing`.
+    "places": _schema(
+        address=ADDRESS,
+        vicinity=ADDRESS,
+        kind=_U8,
+        beside=pa.list_(ADDRESS),
+        is_located=pa.bool_(),
+        is_adrift=pa.bool_(),
+    ),
     # Limits that were learned: `kind` is a LimitKind, and `rate` is null for none.
     # The last row of an (address, kind) stands.
     "limits": _schema(address=ADDRESS, kind=_U8, rate=pa.float32(), patience=_U16),

@@ -35,6 +35,7 @@ class KeeperClient:
         self._offer: Sequence[Row] = ()  # the last, which another shard may await however old it is
         self._sighted = 0  # interfaces that the keeper has been told of
         self._troubles: dict[int, str] = {}
+        self._waited_s: dict[str, int] = {}  # as this keeper last told them
         self._last: Report | None = None
 
     def announce(self, saved: Mapping[str, Sequence[Row]], noted_at: float | None = None) -> None:
@@ -61,7 +62,7 @@ class KeeperClient:
     def follow(self, advice: Advice) -> None:
         if advice.keeper != self._keeper:
             self._keeper, self._cursors = advice.keeper, Cursors()
-            self._is_known, self._sighted = False, 0
+            self._is_known, self._sighted, self._waited_s = False, 0, {}
             self._outbox.extendleft(reversed(self._posted))
             self._outbox += write_news({"backlogs": self._offer})
             self._posted.clear()
@@ -88,11 +89,14 @@ class KeeperClient:
                 prober.note("identities", *row)
             for row in advice.hosts:
                 prober.note("hosts", *row)
+            for place in advice.places:
+                prober.note("places", *place)
             for limit in advice.limits:
                 prober.note("limits", *limit)
             self.loads = self.loads if advice.loads is None else advice.loads
             for kind, seconds in advice.waited_s.items():
-                self.counters[f"waited_s_at_{kind}"] = seconds
+                self.counters[f"waited_s_at_{kind}"] += seconds - self._waited_s.get(kind, 0)
+            self._waited_s = advice.waited_s
         for news in advice.news:
             self._plan.follow(news.table, rows := read_rows(news.rows))
             self._count_lag(news, len(rows))

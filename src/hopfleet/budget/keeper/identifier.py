@@ -1,7 +1,7 @@
 """Draws identities from the keeper's evidence. A fleet runs it in a process of its own."""
 
 import zlib
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from functools import partial
 from typing import NamedTuple, TypeAlias
 
@@ -32,6 +32,7 @@ class Evidence(NamedTuple):
     answers: bytes  # as in `Booking`
     is_whole: bool  # all that earlier keepers had has been handed over
     effort: float  # to spend on it
+    credited: Mapping[Address, int] = {}  # more replies that earlier keepers have had
 
 
 class Verdict(NamedTuple):
@@ -73,8 +74,13 @@ class Identifier:
         self._hosts, self._is_current = self._make_hosts(self.first_hosts), False
         return ties
 
+    def take_office(self, standings: Mapping[Address, Standing]) -> None:
+        """With those that earlier keepers have published."""
+        self._hosts.succeed(self.first, standings)
+
     def weigh(self, evidence: Evidence) -> Verdict:
         identities, effort = self._identities, evidence.effort
+        self._hosts.heard_before.update(evidence.credited)
         for item in evidence.news:
             _weigh(identities, item.table, rows := read_rows(item.rows))
             if item.table == "aliases":  # signals may part it from its host

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pyarrow as pa
 
+from hopfleet.aliases.hosts import Standing, standings_in
 from hopfleet.budget.calendar import Calendar
 from hopfleet.budget.keeper.identifier import (
     Evidence,
@@ -24,7 +25,7 @@ from hopfleet.budget.keeper.news import EVIDENCE, MOST_ROWS, TABLES, Feed, write
 from hopfleet.budget.keeper.reports import Advice, Cursors, News, Report
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import Booking, Slots
-from hopfleet.core.findings import Findings, LimitRow, without_inherited_verdicts
+from hopfleet.core.findings import Findings, LimitRow, PlaceRow, without_inherited_verdicts
 from hopfleet.core.job import Job
 from hopfleet.core.reports import RouterLoad
 from hopfleet.mapfile.limits import read_limits
@@ -32,13 +33,13 @@ from hopfleet.maps.reader import Map
 from hopfleet.planner.notebook import gather, to_rows
 from hopfleet.planner.survey import SHARED
 
-FOLLOWED = (*TABLES, "identities", "hosts", "limits", "kept")  # the findings that it needs
+FOLLOWED = (*TABLES, "identities", "hosts", "places", "limits", "kept")  # findings that it needs
 
 # Identities get about a quarter of a core: steps of some 6 ms, or longer ones after a delay.
 RESOLVE_S = 0.025
 EFFORT, MOST_EFFORT = 0.1, 2.0
 MOST_NEWS_BYTES = 256 << 10  # in one Advice
-MOST_SIGHTINGS = 5_000
+MOST_SIGHTINGS = MOST_PLACES = 5_000
 MOST_PIECES = 50  # of the tables that it gathers while it stands by; thousands take seconds to read
 MOST_CREDITS = 1_000  # interfaces at a time, since all probing waits meanwhile
 # A load is passed on when it has moved by this share of the hottest router's, or of its own.
@@ -74,6 +75,10 @@ class Keeper:
         self._sighted: set[Address] = set()
         self._credited: set[int] = set()
         self._uncredited: Counter[Address] = Counter()
+        self._credits: Counter[Address] = Counter()  # for the identifier
+        self._inherited: dict[Address, Standing] = {}
+        self._places: list[PlaceRow] = []
+        self._placed: dict[Address, PlaceRow] = {}  # the last of those
         self._traced: set[int] = set()
         last = None if previous is None else Map(previous)
         self._saved = [tables := gather(map(without_inherited_verdicts, saved))]
@@ -83,6 +88,7 @@ class Keeper:
         self.identifier = Identifier(job, last, published, dict(to_rows(tables["hosts"])), is_first)
         self._hosts: list[tuple[Address, Address]] = []
         self._inherit(self.identifier.first, self.identifier.first_hosts, published)
+        self._inherit_places(tables["places"])
         self.calendar.remember(replies_in(last), aliases_in(last))
         if not stands_by:
             self.take_office()
@@ -98,6 +104,7 @@ class Keeper:
             published: dict[Address, Address] = dict(to_rows(tables["identities"]))
             hosts: dict[Address, Address] = dict(to_rows(tables["hosts"]))
             self._inherit(self.identifier.inherit(self._job, published, hosts), hosts, published)
+            self._inherit_places(tables["places"])
 
     def _inherit(self, identities: Ties, hosts: Ties, published: Ties) -> None:
         routers = self.calendar.routers
@@ -106,12 +113,18 @@ class Keeper:
         routers.host({piece: None if host == piece else host for piece, host in hosts.items()})
         self._hosts += hosts.items()
 
+    def _inherit_places(self, table: pa.Table) -> None:
+        routers, standings = self.calendar.routers, standings_in(to_rows(table))
+        routers.admit({a: it for a, it in standings.items() if routers[a].router.identity == a})
+        self._inherited |= standings
+
     def take_office(self) -> None:
         tables, self._saved = gather(self._saved), []
         self._unweighed = deque((name, part) for name in EVIDENCE for part in _parts(tables[name]))
-        self.busy = bool(self._unweighed)  # catching up
+        self.busy = self.calendar.routers.is_resumed = bool(self._unweighed)  # catching up
+        self.identifier.take_office(self._inherited)
         self._hosts = list(dict(self._hosts).items())
-        self.calendar.learner.restore([*self._last_limits, *to_rows(tables["limits"])])
+        self.calendar.learner.restore(self._last_limits, to_rows(tables["limits"]))
         self._history = [(name, part) for name in SHARED for part in _parts(tables[name])]
         # A running shard skips the history. A lost link only costs probes, but an offer is awaited.
         for shard, offer in {row[0]: row for row in to_rows(tables["backlogs"])}.items():
@@ -135,10 +148,12 @@ class Keeper:
         cursor, news = self._news_for(report.shard, first)
         resolves = report.shard == self._job.settings.shards - 1
         sightings = self._sightings[had.sightings :][:MOST_SIGHTINGS] if resolves else []
+        places = [] if report.shard else self._places[had.places : had.places + MOST_PLACES]
         feeds = self._moved.cursor, self._heat.cursor, len(self._limits)
+        lists = had.sightings + len(sightings), len(self._hosts), had.places + len(places)
         return Advice(
             keeper=self._epoch,
-            cursors=Cursors(cursor, *feeds, had.sightings + len(sightings), len(self._hosts)),
+            cursors=Cursors(cursor, *feeds, *lists),
             news=news,
             moved=self._moved.since(had.identities),
             heated=self._heat.since(had.heat),
@@ -146,6 +161,7 @@ class Keeper:
             limits=self._limits[had.limits :],
             sightings=sightings,
             hosts=[] if report.shard else self._hosts[had.hosts :],
+            places=places,
             loads=None if report.shard else self._meter.hottest(now),
             waited_s={} if report.shard else dict(self._meter.waited_s),
             troubles=self.calendar.learner.policers.troubles,
@@ -168,7 +184,8 @@ class Keeper:
         steps, self._handed_at = max(round((now - self._handed_at) / RESOLVE_S), 1), now
         news, self._evidence = self._evidence, []
         answers, self._answers = b"".join(self._answers), []
-        return Evidence(news, answers, is_whole, min(steps * EFFORT, MOST_EFFORT))
+        credits, self._credits = self._credits, Counter()
+        return Evidence(news, answers, is_whole, min(steps * EFFORT, MOST_EFFORT), credits)
 
     def adopt(self, verdict: Verdict, now: float) -> None:
         routers = self.calendar.routers
@@ -177,6 +194,10 @@ class Keeper:
         routers.admit(verdict.standings)
         routers.host(verdict.hosts)
         self._hosts += [(piece, host or piece) for piece, host in verdict.hosts.items()]
+        for identity, standing in verdict.standings.items():
+            if (row := standing.as_row(identity)) != self._placed.get(identity):
+                self._placed[identity] = row
+                self._places.append(row)
 
     def identities(self, now: float) -> list[RouterLoad]:
         return [self._meter.load(each, now) for each in self.calendar.routers.by_identity.values()]
@@ -209,6 +230,7 @@ class Keeper:
         if report.shard not in self._credited:
             self._credited.add(report.shard)
             self._uncredited.update(report.replies)
+            self._credits.update(report.replies)
         if self._uncredited:
             some = list(islice(self._uncredited, MOST_CREDITS))
             self.calendar.credit({address: self._uncredited.pop(address) for address in some})

@@ -5,7 +5,7 @@ from typing import Any
 import msgspec
 
 from hopfleet.core.addresses import Address
-from hopfleet.core.findings import LimitRow
+from hopfleet.core.findings import LimitRow, PlaceRow
 from hopfleet.core.reports import RouterLoad
 
 
@@ -26,6 +26,7 @@ class Cursors(msgspec.Struct, array_like=True):
     limits: int = 0
     sightings: int = 0
     hosts: int = 0
+    places: int = 0
 
 
 class Report(msgspec.Struct, kw_only=True):
@@ -49,8 +50,9 @@ class Advice(msgspec.Struct, kw_only=True):
     limits: list[LimitRow] = []
     sightings: list[tuple[Address, int]] = []  # for the shard that resolves aliases
     hosts: list[tuple[Address, Address]] = []  # for shard 0 to save
+    places: list[PlaceRow] = []  # likewise
     loads: list[RouterLoad] | None = None  # of the hottest routers, for shard 0 to show
-    waited_s: dict[str, int] = {}  # likewise: by all probes, at each kind of account
+    waited_s: dict[str, int] = {}  # likewise: under this keeper, at each kind of account
     troubles: dict[int, str] = {}  # vantages whose misses are their own, and why
     intakes: dict[int, float] = {}  # those with a policer, and its rate
     current: bool = False  # no more news is waiting

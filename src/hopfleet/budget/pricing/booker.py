@@ -4,6 +4,7 @@ import math
 
 from hopfleet.agent.clock import ShardClock
 from hopfleet.budget._calendar import pack, pack_answers
+from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import Answer, Booking, Claim, Miss, Slots
 
 # In one Booking. Slots wait for their shard's next one, and so for the other shards' turns, which
@@ -24,6 +25,7 @@ class Booker:
     def __init__(self, shard: int, epoch: int) -> None:
         self.answers: list[Answer] = []
         self.misses: list[Miss] = []
+        self.wavering: list[Address] = []
         self.lead_s = 0.0  # the recent peak of the time that Slots took to come
         self.offset_s: float | None = None  # by which our clock is ahead of the calendar's
         self._shard, self._epoch = shard, epoch
@@ -64,8 +66,8 @@ class Booker:
             self._notice_s = notice_s
             head = self._shard, self._epoch, self._calendar, self._serial
             answers = pack_answers(self.answers[:MOST_ANSWERS])
-            self._open = Booking(*head, *leads, pack(claims), answers, self.misses)
-            self.misses = []
+            self._open = Booking(*head, *leads, pack(claims), answers, self.misses, self.wavering)
+            self.misses, self.wavering = [], []
             del self.answers[:MOST_ANSWERS]
         del self.answers[:-MOST_UNTOLD]
         return self._open

@@ -194,7 +194,10 @@ class Misses:
             request.missed_at = self._booker.on_calendar(request.slot)
         if request.missed_at is not None:
             miss = router, request.missed_at, request.flow.vantage, refused, is_sure
-            self._booker.misses += self._hearing[request.flow.vantage].sift(miss, request.slot)
+            told = self._hearing[request.flow.vantage].sift(miss, request.slot)
+            self._booker.misses += told
+            if told and is_sure and self._way(request) in self._wavering:
+                self._booker.wavering.append(router)
 
 
 def _is_hop_at(router: Address | None, result: Result | None) -> bool:
