@@ -2,26 +2,21 @@
  *
  * Python's own keeps a list of free blocks in each pool of 16 KB. In a heap of gigabytes nearly every
  * pool is full, so each release misses the cache at a pool's header and at its neighbours', and the
- * next block to be taken is a cold one. Here each size has one stack, whose top was released last and
- * so may still be in the cache. Those below it are fetched ahead, which a list through the blocks
- * would not allow. It all lies on huge pages. See journal/speed/waiting-for-memory.md. */
+ * next block to be taken is a cold one. Here each size has one list, whose head was released last and
+ * so is still in the cache. It all lies on huge pages. See journal/speed/waiting-for-memory.md. */
 #include <Python.h>
 #include <malloc.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
-enum { GRAIN = 16, LARGEST = 1024, CHUNK = 64 << 10, HUGE_PAGE = 2 << 20, STEP = 64 << 20, AHEAD = 8 };
+enum { GRAIN = 16, LARGEST = 1024, CHUNK = 64 << 10, HUGE_PAGE = 2 << 20, STEP = 64 << 20 };
 #define RESERVED ((size_t)64 << 30) /* of addresses, past which Python's own allocator takes over */
 
 static PyMemAllocatorEx usual; /* for larger objects, and for those that are older than this heap */
 static char *start, *top;
 static size_t length;
 static unsigned char grains_in[RESERVED / CHUNK]; /* the size of each chunk's blocks */
-static struct Size {
-    uint32_t *released; /* in grains from `start` */
-    uint32_t count, room;
-    char *next, *end;
-} sizes[LARGEST / GRAIN + 1];
+static struct Size { void *released; char *next, *end; } sizes[LARGEST / GRAIN + 1];
 
 /* Larger objects are `malloc`'s. Its heap grows in steps too. */
 static void follow_malloc(void) {
@@ -51,29 +46,21 @@ static void *take(void *context, size_t bytes) {
     if (bytes - 1 >= LARGEST) return usual.malloc(usual.ctx, bytes);
     size_t grains = (bytes + GRAIN - 1) / GRAIN;
     struct Size *size = &sizes[grains];
-    if (size->count > AHEAD) {
-        char *later = start + (size_t)size->released[size->count - 1 - AHEAD] * GRAIN;
-        __builtin_prefetch(later, 1), __builtin_prefetch(later + bytes - 1, 1);
+    void *block = size->released;
+    if (block) {
+        __builtin_prefetch(size->released = *(void **)block, 1);
+        return block;
     }
-    if (size->count) return start + (size_t)size->released[--size->count] * GRAIN;
     if (size->next == size->end && !add_chunk(grains)) return usual.malloc(usual.ctx, bytes);
     return (size->next += grains * GRAIN) - grains * GRAIN;
 }
 
-static __attribute__((noinline)) int widen(struct Size *size) {
-    uint32_t room = 2 * size->room + 1023; /* which wraps around only past 32 GB of one size */
-    uint32_t *released = room > size->room ? realloc(size->released, room * sizeof *released) : NULL;
-    if (released) size->released = released, size->room = room;
-    return released != NULL;
-}
-
 static void release(void *context, void *block) {
     size_t grains = grains_of(block);
-    struct Size *size = &sizes[grains];
-    if (!grains)
+    if (grains)
+        *(void **)block = sizes[grains].released, sizes[grains].released = block;
+    else
         usual.free(usual.ctx, block);
-    else if (size->count < size->room || widen(size)) /* or the block is lost, for want of memory */
-        size->released[size->count++] = ((char *)block - start) / GRAIN;
 }
 
 static void *take_zeros(void *context, size_t count, size_t each) {
