@@ -29,7 +29,8 @@ That drawing on 36 new seeds, in virtual time:
 | second and third rounds that lost 2% or more, of 72 | 45 | 4 |
 | the worst of those | 12.6% | 6.9% |
 
-Those four followed rounds with under 3% of drops, which had shown no limit. No round that began with a limit dropped a twentieth of a percent.
+In 5 of the 30, the router's three addresses seem to have got the limit as one shared account too, as the one that was examined had.
+Those four later rounds followed rounds with under 3% of drops, which had shown no limit. No round that began with a limit dropped a twentieth of a percent.
 The first 200 s of nine rounds on `field`, three on `rough` and four on `plain` with 4% loss kept their drops and their numbers of limits. On the recorded misses of such rounds, fitting takes a third more CPU.
 
 ## What failed

@@ -11,6 +11,7 @@ from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Hashed
 from hopfleet.lab.simulator import run, simulate
 from hopfleet.mapfile.limits import read_limits
+from tests.budget.test_calendar import address
 from tests.budget.test_learned_limits import ROUTER, among_tight_routers, ask, limited, new_counter
 from tests.support.known import bounded, known_issue
 
@@ -77,3 +78,14 @@ def test_a_silent_branch_of_a_per_packet_balancer_brings_no_test(tmp_path, monke
     network, tests = drawing.network(), []
     simulate(network, network.job(), tmp_path, limit_s=150)
     assert not tests
+
+
+@known_issue("Loss can put many routers in one account")
+def test_a_spell_of_loss_that_ends_by_itself_forms_no_pool():
+    def learned(random):
+        counter, routers = new_counter(), [address(100 + n) for n in range(60)]
+        counter.calendar.credit(dict.fromkeys(routers, 100))
+        ask(70, lambda at, *_: random.random() > (0.3 if at < 20 else 0.04), counter, 60, routers)
+        return counter.calendar.learner.changed
+
+    assert not any(learned(Random(seed)) for seed in range(4))
