@@ -28,6 +28,7 @@ Each entry gives a problem, the options that were tried, and their figures at th
 - [Each router checks its own chances](budget/each-routers-mark-up.md)
 - [What held routers below their share](budget/filling-the-share.md)
 - [What a dirty round waits for](budget/what-a-dirty-round-waits-for.md)
+- [What a probe costs in time](budget/what-a-probe-costs-in-time.md)
 - [Rejected ideas](rejected/budget.md)
 
 ## Last hops

@@ -42,4 +42,4 @@ The last rule was kept, since it leaves a router's first replies as they were. A
 
 ## What would help
 
-The planner must give a policed vantage only the work that no other can do, and a router of 1 a second only its links' proofs. Neither is built.
+The planner must give a policed vantage only the work that no other can do, and a router of 1 a second only its links' proofs. [Part of that is built](what-a-probe-costs-in-time.md).

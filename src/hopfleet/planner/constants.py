@@ -75,6 +75,7 @@ SAMPLE_FROM = 0.5  # of the work; by then hot routers are known, and their piece
 # Heat
 
 HEAT_PRICE = 30  # a reply from the hottest router costs as much as this many from idle ones
+CRAWLING_HEAT = 2.0  # only a learned limit makes a router hotter than the hottest
 DEAR = 3  # the price from which a router is not asked only to learn whether a flow passed it
 REPRICE_S = 0.5  # prices follow the whole round's load, so they move slowly
 REPRICED_PER_S = 500  # routers that nobody has asked lately; a large round's prices move slowly

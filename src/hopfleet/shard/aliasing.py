@@ -2,6 +2,7 @@
 
 from collections import Counter, deque
 from collections.abc import Iterable
+from itertools import filterfalse
 from random import Random
 
 from hopfleet.aliases.counters import Reading
@@ -97,6 +98,10 @@ class Aliasing:
         vantage, lease_issuer = self._seen_by.get(address), self._prober.lease_issuer
         if vantage is None or not lease_issuer.is_alive(vantage):
             return self._random.choice(self._alive or [0])
+        if self._prober.intake(vantage) and (
+            free := [*filterfalse(self._prober.intake, self._alive)]
+        ):
+            return free[address[-1] % len(free)]  # the same each time
         return vantage
 
     def save(self, result: Result, reading: Reading) -> None:

@@ -187,12 +187,13 @@ class Dispatcher:
             self._claimed.clear()
             return
         wait_s, is_halted = self.gauges.wait_s, self.booker.is_halted
-        lagging = self.gauges.waits.lagging
+        lagging, may_lend = self.gauges.waits.lagging, bool(self._discovery.queued)
         latest, may_hold = authority_until - LATEST_SEND_S, self._copies.has_suspects
         for claim, slot in booked:
             request = self._claimed.pop(claim)
             flow, request.slot = request.flow, slot
             is_stale = is_halted or self._responder_estimate.is_belied(request)
+            is_stale = is_stale or (may_lend and self._discovery.has_lost_place(request))
             if is_stale or slot > latest or self._is_barred(flow):
                 self._unclaimed.append(request)
                 continue

@@ -32,6 +32,8 @@ DISCOVERY_S = 3.0  # RFC 4861
 FIRST_PART, HELD_PART = 0.3, 0.2
 # Between two looks at a full lane, unless a reply makes room. Live traces' places hang on more.
 LOOK_S, LIVE_LOOK_S = 2.0, 0.09
+# A probe that waits so long for a slow router or vantage lends its place until it has a slot.
+LENT_S = 4.0
 SWEPT_PER_S = 500  # lanes
 # Where a vantage's probes of one hop limit keep expiring, as in a search, only a change of route
 # could have them held. They take this part, after so many in a row.
@@ -59,6 +61,7 @@ class Discovery:
         # And how many probes in a row have expired, by vantage and hop.
         self._expired: defaultdict[int, Counter[tuple[int, int]]] = defaultdict(Counter)
         self._sent: dict[Address, list[Request]] = {}
+        self.queued: dict[Request, float] = {}  # those that may lend their places, and from when
         self._waiting: dict[Address, deque[Request]] = {}
         self._freed: dict[Address, None] = {}  # where any that waits may no longer have to
         self._answered: dict[Address, None] = {}  # where the first may not
@@ -91,8 +94,23 @@ class Discovery:
             if lane not in self._look_at:
                 self._plan_look(request, sent)
         else:
-            sent.append(request)
+            self._seat(request, sent)
         return is_full
+
+    def _seat(self, request: Request, sent: list[Request]) -> None:
+        sent.append(request)
+        if request.flow.prefix != NO_PREFIX and self._responder_estimate.may_crawl(request.flow):
+            self.queued[request] = self._now + LENT_S
+
+    def has_lost_place(self, request: Request) -> bool:
+        """Of one that has got its slot. That is dear, so one more than usual may go."""
+        if self.queued.pop(request, math.inf) > self._now:
+            return False
+        if request not in (sent := self._held_at(request.lane)):
+            if len(sent) > self._most_beside(request):
+                return True
+            sent.append(request)
+        return False
 
     def release(self, request: Request) -> None:
         """It has been answered, or will not be sent."""
@@ -138,7 +156,7 @@ class Discovery:
             while waiting and len(sent) < (most := self._most_beside(waiting[0])):
                 released.append(waiting.popleft())
                 if most < math.inf:
-                    sent.append(released[-1])
+                    self._seat(released[-1], sent)
             if waiting:
                 self._scout(waiting[0], sent)
                 self._plan_look(waiting[0], sent)
@@ -268,6 +286,7 @@ class Discovery:
 
     def _sweep(self) -> None:
         self._swept_at = self._now
+        self.queued = {each: at for each, at in self.queued.items() if not each.done}
         self._dark = {stretch: at for stretch, at in self._dark.items() if at > self._now}
         self._unanswered = {a: self._unanswered[a] for a, _ in self._dark if a in self._unanswered}
         self._scouted = {a: at for a, at in self._scouted.items() if at > self._now}
@@ -314,7 +333,7 @@ class Discovery:
 
     def _may_be_held(self, request: Request) -> bool:
         if not request.done:
-            return True
+            return not self.queued or self._now < self.queued.get(request, math.inf)
         is_silent = request.value is not None and request.value.responder is None
         is_open = is_silent and self._now < request.slot + LATE_S
         if request.flow.prefix != NO_PREFIX:  # a later hop may have answered on a longer branch

@@ -15,6 +15,7 @@ from hopfleet.core.probes import Outcome, Result
 from hopfleet.planner.probing import Flow
 
 TIMED_HEAT = 0.05  # from which on a router's delay from each vantage is kept for good
+CRAWLING_RATE = 2.0  # replies a second, of the routers at which a few probes make a long queue
 MOST_DELAYS = 300_000
 DEAF_PROBES, DEAF_S = 5, 5.0  # without any reply
 NEAR_HOPS = 3  # at which a vantage that has heard no router yet should hear one
@@ -34,6 +35,7 @@ class Gauges:
         self._for_each: dict[Address, dict[int, float]] = {}  # those listed for each source
         self.intakes: dict[int, float] = {}  # of the vantages with a policer
         self.has_dear_refusers = False  # with a limit for Unreachables
+        self.has_crawlers = False
         self.hottest_s = SHORTEST_ROUND_S
         self.replies: defaultdict[Address, int] = defaultdict(int)
         self.seen_by: dict[Address, int] = {}  # a vantage for each interface, in order of sighting
@@ -80,6 +82,7 @@ class Gauges:
                     self._learned[self.identities.get(address, address)] = standing
             kinds = self._learned.values()
             self.has_dear_refusers = any(LimitKind.UNREACHABLES in each for each in kinds)
+            self.has_crawlers = any(min(each.values()) <= CRAWLING_RATE for each in kinds)
 
     def learned_rate(self, address: Address, kind: int | None = None) -> float | None:
         """Or the one that is listed for each source, around which planners spread probes alike."""

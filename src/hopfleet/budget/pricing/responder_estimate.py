@@ -303,6 +303,10 @@ class ResponderEstimate:
                 return address
         return None
 
+    def may_crawl(self, flow: Flow) -> bool:
+        """Whether a probe may have to wait minutes for its slot, in a queue that is short."""
+        return self._gauges.has_crawlers or flow.vantage in self._gauges.intakes
+
     def refuser_of(self, request: Request) -> Address | None:
         """One that has refused its prefix to its vantage, no further than the probe goes."""
         refuser, hops = self._refusals.get(_pair(request.flow), (None, 0))

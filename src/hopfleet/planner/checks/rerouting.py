@@ -14,13 +14,15 @@ import numpy as np
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.arrays import Array, first_rows, hashed
-from hopfleet.core.tasks import Group
+from hopfleet.core.probes import Result
+from hopfleet.core.tasks import Group, Turnstile
 from hopfleet.planner import constants
 from hopfleet.planner.allowance import can_give
 from hopfleet.planner.checks.answers import ANSWER, Answers
 from hopfleet.planner.checks.departures import Departures
 from hopfleet.planner.checks.ledger import Ledger
 from hopfleet.planner.paths.tracing.tracer import Tracer
+from hopfleet.planner.repeats import Sent
 
 # Of a tree's answers. Another provider changes a fifth of them, and is missed once in 200 times.
 DRAWN, DRAWN_SHARE = 24, 0.05
@@ -52,6 +54,8 @@ class Rerouting:
         self._ledger, self._answers, self._repairer = ledger, answers, to
         self._departures, self.work = Departures(tracer, answers.is_newer), Group(tracer.tasks)
         self._asked: dict[int, float] = {}
+        self._turns = defaultdict[Address, Turnstile](lambda: Turnstile(tracer.tasks, 1))
+        self._answered: dict[Address, float] = {}  # of slow routers: since when, at the least
         self._changes: list[_Change] = []
         self._grown = 0.0  # when any tree last gained an answer
 
@@ -164,12 +168,26 @@ class Rerouting:
         rows = rows[np.isin(rows["vantage"], self._prober.alive)]
         for wave in np.split(rows, 2 ** np.arange(1, len(rows).bit_length()) - 1):
             began, probes = self._prober.now, answers.probes(wave)
-            for row, result in enumerate(await self._tasks.gather(map(departures.find, probes))):
+            finds = (self._find(each, began) for each in probes)
+            for row, result in enumerate(await self._tasks.gather(finds)):
                 if not result:
                     answers.hear(int(wave["responder"][row]), began)
                 elif not is_sure or await departures.has_left(probes[row], result):
                     return wave[row : row + 1]
         return None
+
+    async def _find(self, sent: Sent, since: float) -> Result | None:
+        """Many trees come to ask a slow router, and one answer serves all that wait by then."""
+        prober, router = self._prober, sent.responder
+        if not router or prober.heat(router) <= constants.CRAWLING_HEAT:
+            return await self._departures.find(sent)
+        await (turn := self._turns[router]).enter(0)
+        result, began = None, prober.now
+        is_due = self._answered.get(router, -math.inf) < since
+        if is_due and not (result := await self._departures.find(sent)):
+            self._answered[router] = began
+        turn.leave()
+        return result
 
     async def _delimit(self, tree: int, first: Array) -> None:
         """Ask more widely, and have as little repaired as explains the moves."""

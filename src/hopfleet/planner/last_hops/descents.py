@@ -239,6 +239,9 @@ class Descents:
         why = np.select([top == 0, is_furthest], [_DOWN, _UP], _PAST)
         hops = np.select([why == _DOWN, why == _UP], [down, past & -past], past)
         hops[it["is_odd"] | (it["sender"] >= 0)] = 0
+        for slow in self._vantages.slow:  # another begins anew sooner than it would end
+            for at in np.flatnonzero(it["vantage"] == slow).tolist():
+                hops[at] *= self._vantages.has_heard_since(slow, it["began"][at])
 
         goes = hops > 0
         paces = [each.pace or Pace(len(rows)) for each in descents]

@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 from contextlib import suppress
-from itertools import combinations
+from itertools import combinations, takewhile
 from typing import TypeAlias
 
 from hopfleet.core.addresses import Address
@@ -53,7 +53,8 @@ class Inquiry:
     ) -> None:
         self._context, self._views, self._prefix = context, views, prefix
         self._precedents, self._jury = precedents, precedents.jury
-        self._last, self._begun = last, list(begun)
+        self._last = last
+        self._begun = list(takewhile(lambda it: it[0].vantage not in context.vantages.slow, begun))
         self._tried: list[int] = []
         self._failure = Ending.NO_VANTAGE
         self.opinions: list[Opinion] = []
@@ -313,6 +314,8 @@ class Inquiry:
                 if not first:
                     await view.finish(trace)
             except Unheard:
+                if number is None and view.vantage in self._context.vantages.slow:
+                    raise Shunned from None
                 if not await self._context.vantages.recovers(trace.flow):
                     view.widen()  # nothing will be learned here by going slowly
                     break
@@ -326,9 +329,11 @@ class Inquiry:
         self, view: View, trace: Trace, first: Opinion | None, *, may_move: bool
     ) -> None:
         hands, is_late = self._views.hands, bool(first and first.trace.is_late())
+        was_slow = view.vantage in self._context.vantages.slow
         await view.window.enter(0)
         try:
-            if hands == 1 < self._views.hands and may_move:  # since it was chosen
+            is_slowed = not was_slow and view.vantage in self._context.vantages.slow
+            if (hands == 1 < self._views.hands or is_slowed) and may_move:  # since it was chosen
                 raise Shunned
             await view.approach(trace, self._likely_end(view, first), is_late=is_late)
         finally:

@@ -260,7 +260,8 @@ class Stops:
         if (count := self._earn(case) - len(case.witnesses)) <= 0:
             return []
         context.random.shuffle(vantages := sorted(self._free(case)))
-        vantages.sort(key=lambda each: (each not in context.passers, each not in known))
+        slow = context.vantages.slow
+        vantages.sort(key=lambda k: (k not in context.passers, k in slow, k not in known))
         case.witnesses.update(vantages[:count])
         return [self._witness(vantage) for vantage in vantages[:count]]
 

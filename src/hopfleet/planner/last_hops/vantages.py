@@ -21,10 +21,11 @@ class _Record:
     deaf_at: float = -math.inf  # when a check last failed
     check: Task[bool] | None = None
     nearest: tuple[int, Address] | None = None  # the hop and router that answered the last check
-    answering: set[int] = field(default_factory=set)  # the hops that have answered any check
+    answering: dict[int, Address] = field(default_factory=dict)  # all that have, by hop
     guesses: int = 0  # at another hop that answers
     flow: Flow | None = None  # for checks; one that draws no reply may end before any router
     strikes: int = 0
+    is_slowed: bool = False
 
 
 class Vantages:
@@ -36,6 +37,26 @@ class Vantages:
         self.deaf: set[int] = set()  # to some kind of ending, so that their silences say less
         self.wavering: Counter[int] = Counter()  # blocks that each has left to a steadier one
         self.on_reply: Callable[[Flow, Result], None] = lambda *_: None
+        self._slow, self._sorted_at = frozenset[int](), -math.inf
+
+    @property
+    def slow(self) -> frozenset[int]:
+        """Those with a policer, which get only the work that no other can do. None, unless enough
+        others are left for it. Until it was slowed, such a one was as good as cut off."""
+        prober = self._prober
+        if prober.now > self._sorted_at + constants.REPRICE_S:
+            slow, self._sorted_at = frozenset(filter(prober.intake, prober.alive)), prober.now
+            are_few = len(prober.alive) - len(slow) >= max(len(slow), constants.OPINIONS)
+            self._slow = slow if are_few else frozenset()
+            for record in (self._records[each] for each in self._slow):
+                if not record.is_slowed:
+                    record.is_slowed, record.deaf_at = True, prober.now
+        return self._slow
+
+    def swiftest(self, vantages: Sequence[int]) -> Sequence[int]:
+        """Of those that would all do."""
+        slow = self.slow
+        return [each for each in vantages if each not in slow] or vantages if slow else vantages
 
     def hearing(self) -> list[int]:
         records = self._records
@@ -57,7 +78,7 @@ class Vantages:
     def pick(self, other_than: Container[int]) -> int | None:
         """A live vantage, and a deaf or bad one only if no other is left. The steadiest first."""
         for pool in self.fit(), self.trusted(), self._prober.alive:
-            if others := [vantage for vantage in pool if vantage not in other_than]:
+            if others := self.swiftest([vantage for vantage in pool if vantage not in other_than]):
                 if self.wavering:
                     least = min(self.wavering[each] for each in others) + 1
                     others = [each for each in others if self.wavering[each] <= least]
@@ -114,15 +135,7 @@ class Vantages:
     async def _check(self, flow: Flow, record: _Record) -> bool:
         prober, flow = self._prober, replace(record.flow or flow, results={}, rank=0)
         flow.purpose = Purpose.LINK  # its path may have been traced long ago
-        first = record.nearest[0] if record.nearest else 1
-        if record.nearest and prober.heat(record.nearest[1]) > constants.SPARED_HEAT:
-            # All would wait in its queue.
-            others = sorted(hop for hop in record.answering if hop != first)
-            if others:
-                first = self._random.choice(others)
-            else:  # not the same one each time, since it may be silent
-                first += 1 + record.guesses % constants.HOPS_AT_ONCE
-                record.guesses += 1
+        first = self._hop_to_check(record)
         for hops in [first], range(1, 2 * constants.HOPS_AT_ONCE):
             nearest = record.nearest or (0, None)
             asked = [
@@ -132,8 +145,25 @@ class Vantages:
             for future in asked:
                 if (result := await future) and result.responder:
                     record.nearest = result.hop_limit, result.responder
-                    record.answering.add(result.hop_limit)
+                    record.answering[result.hop_limit] = result.responder
                     record.heard_at = prober.now
                     return True
         record.deaf_at, record.flow = prober.now, None
         return False
+
+    def _hop_to_check(self, record: _Record) -> int:
+        """Not a busy router's, in whose queue all would wait."""
+        prober, answering = self._prober, record.answering
+        if not record.nearest:
+            return 1
+        hop, router = record.nearest
+        free = sorted(each for each in answering if not prober.learned_rate(answering[each]))
+        if 0 < len(free) < len(answering):  # its router is named, so that it takes no turns
+            hop = min(free, key=lambda each: prober.heat(answering[each]))
+            record.nearest = hop, answering[hop]
+        elif prober.heat(router) > constants.SPARED_HEAT:
+            if others := [each for each in free if each != hop]:
+                return self._random.choice(others)
+            record.guesses += 1  # not the same one each time, since it may be silent
+            return max(answering) + 1 + (record.guesses - 1) % constants.HOPS_AT_ONCE
+        return hop

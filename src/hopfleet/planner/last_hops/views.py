@@ -74,17 +74,23 @@ class Views:
 
     def next(self, tried: Sequence[int], wanted: int | None) -> View | None:
         """The best, or the least used where prefixes are dealt and any vantage will do."""
+        self._spare_slow()
         is_needed = bool(self.stops) and not tried and wanted in self._context.passers
         any_will_do = not is_needed and len(self._struck) < constants.OPINIONS
         if self.hands > 1 and len(tried) < 2 and any_will_do:
             trusted = set(self._vantages.fit()).difference(tried, self._struck)
             free = [v for v, view in self._views.items() if v in trusted and not view.is_shunned]
             wanted = self._vantages.pick(self._views) if len(self._views) < self.hands else None
-            if wanted is None:
+            if wanted is None or wanted in self._vantages.slow:
                 wanted = min(free, key=self._dealt.__getitem__, default=None)
         if view := self.best(tried, wanted):
             self._dealt[view.vantage] += 1
         return view
+
+    def _spare_slow(self) -> None:
+        """Others take over even what those have begun, unless only they get past a stop."""
+        for vantage in self._vantages.slow.intersection(self._views):
+            self._views[vantage].is_shunned = not (self.stops and vantage in self._context.passers)
 
     def give_back(self, view: View) -> None:
         self._dealt[view.vantage] -= 1
@@ -97,6 +103,8 @@ class Views:
             tried = [*tried, *shunned]
         elif shunned:
             self._views[shunned[0]].is_shunned = False
+        if wanted in self._vantages.slow and wanted not in self._context.passers:
+            wanted = None
         known = self._views if wanted is None else [wanted, *self._views]
         usable = (v for v in known if v not in tried and v not in bad and v in prober.alive)
         vantage = next(usable, None)

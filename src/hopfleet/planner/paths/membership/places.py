@@ -197,6 +197,8 @@ class Panel:
         wanted = max(int(self._each * self._prefixes / PROBES_A_VANTAGE), FEWEST_VANTAGES)
         tracer, tree = self._tracer, self._tree
         ingresses = (tree.base or tree).ingresses
+        if slow := tracer.vantages.slow:
+            ingresses = {k: at for k, at in ingresses.items() if at[0][0] not in slow} or ingresses
         count = min(wanted, len(ingresses)) - len(self._vantages)
         if count <= GROWTH * len(self._vantages) * (wanted < len(ingresses)):
             return

@@ -138,7 +138,10 @@ async def _lead(
     alive, rank = set(tracer.prober.alive), tracer.rank(tail.destination, Stage.GRAFT)
     ways = [(ingress, *place) for ingress, places in ingresses.items() for place in places]
     ways = [way for way in ways if tracer.is_steady(tail, way[1])] or ways
-    ingress, vantage, hop = max(ways, key=lambda way: (way[1] in alive, way[1] == tail.witness))
+    slow = tracer.vantages.slow
+    ingress, vantage, hop = max(
+        ways, key=lambda way: (way[1] in alive, way[1] not in slow, way[1] == tail.witness)
+    )
     flow = tracer.flows.steady(vantage, tail.prefix, rank)
     with suppress(Unsent):
         for link in await step_from(tracer, tail, flow, ingress.node, hop, "graft"):

@@ -102,7 +102,7 @@ async def _measure(tracer: Tracer, tree: Tree, link: Link) -> None:
     for _ in range(constants.FLOW_TRIES):  # a balancer may lead a flow past the router
         if _is_settled(tree, link.near):
             return
-        places = (k.draw_place(link.near.node, tracer.random) for k in (tree, tree.base) if k)
+        places = (tracer.draw_place(k, link.near.node) for k in (tree, tree.base) if k)
         if not (place := next(filter(None, places), None)):
             return
         flow = tracer.flow(tree, place[0])

@@ -82,7 +82,7 @@ class _Loop:
     def _vantages_by(self, near: Interface) -> Iterator[int]:
         while True:
             self._tree.refresh()
-            if not (place := self._tree.draw_place(near.node, self._tracer.random)):
+            if not (place := self._tracer.draw_place(self._tree, near.node)):
                 return
             yield place[0]
 

@@ -162,8 +162,11 @@ class Search:
                 return
 
     def _places(self, tree: Tree, tally: _Tally, flows: int) -> list[Place]:
-        drawn = (tree.draw_place(tally.at.node, self._tracer.random) for _ in range(flows))
+        drawn = (self._tracer.draw_place(tree, tally.at.node) for _ in range(flows))
         places = self._tracer.steadiest(tree, list(filter(None, drawn)))
+        if places and places[0][0] in self._tracer.vantages.slow and tally.worth:
+            tally.worth = 0  # its own routers lie in every tree, so only their links are owed
+            flows = max(min(flows, math.ceil(self._lacks(tally))), 0)
         return list(islice(cycle(places), flows))
 
     def _tally(self, at: Interface) -> _Tally:
@@ -400,6 +403,8 @@ class Search:
                 last = tracer.hear(flow, flow.results[hop := max(flow.results)])
                 # A router that loops packets to itself answers at every hop, and makes no link.
                 if not last or last.node in passed or hop >= constants.LONGEST_PATH:
+                    break
+                if flow.vantage in tracer.vantages.slow:  # others serve the next router sooner
                     break
                 tally = tallies.get(last.node)
                 if tally and self._lacks(tally) <= 0:

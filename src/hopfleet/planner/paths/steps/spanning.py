@@ -54,8 +54,8 @@ class Spanning:
         tracer.forecast.trees += not tree.ingresses
         waiting, group = tracer.random.sample(vantages, len(vantages)), Group(tracer.tasks)
         # Those without an agent go last, so that nobody waits for them.
-        alive = set(tracer.prober.alive)
-        waiting.sort(key=lambda vantage: (vantage in alive, vantage == tree.witness))
+        alive, slow = set(tracer.prober.alive), tracer.vantages.slow
+        waiting.sort(key=lambda each: (each in alive, each not in slow, each == tree.witness))
 
         failed: list[int] = []
         asked: dict[int, Flow] = {}

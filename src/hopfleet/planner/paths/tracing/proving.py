@@ -30,7 +30,11 @@ Gap: TypeAlias = tuple[Address | None, Address | None, int]  # as in `gaps`
 # The hotter end's share of the repeats. Equal shares could fall in step with a balancer that takes
 # turns. With less than the second, the other end's repeats would grow out of proportion.
 SHARE, SPARED_SHARE = 0.35, 0.2
-TIGHT_SHARE = 0.05  # where a reply takes tens of times as long as the other end's
+# Beside a learned limit, the slower end's reply counts for at least and at most so many of the
+# other's. More of those would mostly add losses.
+LEAST_PRICE, MOST_PRICE = 2, 25
+SLOW_WAVE_S = 15.0  # of that end's budget; a wave that has queued cannot be called back
+HOPEFUL_WAVES = 3  # that take a limited end's earlier losses for drops, which have ended
 FIRST_REPEATS = 3  # at each end of a suspect pair, at which most impostors fall
 WAVES, WIDEST_WAVE = 7, 96  # enough where a third of the replies are lost
 SLACK = 0.25  # of the needed weight: so much more is planned for each wave that fell short
@@ -166,6 +170,32 @@ def _repeats(
         else:
             there += 1
     return here, there
+
+
+@cache
+def _quickest_repeats(
+    slow: tuple[int, int], fast: tuple[int, int], rates: tuple[float, float], needed: int, wave: int
+) -> tuple[int, int]:
+    """Like `_repeats`, where an end has a learned limit: those that take the least time.
+
+    >>> _quickest_repeats((9, 11), (101, 1), (1, math.inf), rules.SUSPECT_WEIGHT, 2)
+    (2, 37)
+    """
+
+    def after(so_far: tuple[int, int], more: int, rate: float) -> tuple[int, int]:
+        is_hopeful = wave < HOPEFUL_WAVES and rate < math.inf
+        return (so_far[0] + more, so_far[1]) if is_hopeful else _expected(so_far, more)
+
+    price = min(max(rates[1] / rates[0], LEAST_PRICE), MOST_PRICE)
+    planned = needed * (1 + SLACK * max(wave + 1 - HOPEFUL_WAVES, 0))
+    most = [math.ceil(min(SLOW_WAVE_S * rate, WIDEST_WAVE)) for rate in rates]
+    plans, there = [], most[1]
+    for here in range(1, most[0] + 1):
+        own = after(slow, here, rates[0])
+        while there and _weight(*own, *after(fast, there, rates[1])) >= planned:
+            plans.append((here, there))
+            there -= 1
+    return min(plans, key=lambda plan: price * plan[0] + plan[1], default=(most[0], most[1]))
 
 
 class Proving:
@@ -508,9 +538,8 @@ class Proving:
         far = self._end(flow, sighting.near_hop + pair[2] + 1, pair[1])
         for wave in range(WAVES):
             is_suspect = tainted or self._is_suspect(pair)
-            spared, willing, share = self._shares(near, far)
             needed = rules.weight_needed(is_suspect)
-            repeats = _repeats(spared.prospect, willing.prospect, share, needed, wave)
+            spared, willing, repeats = self._plan(flow, near, far, needed, wave)
             if is_suspect and not wave:
                 repeats = FIRST_REPEATS, FIRST_REPEATS
             answered, lost = near.answered + far.answered, near.unanswered + far.unanswered
@@ -552,6 +581,19 @@ class Proving:
     def _is_egress(self, address: Address) -> bool:
         return any(share_a_link(address, far) for far in self.links.fars.get(address, ()))
 
+    def _plan(
+        self, flow: Flow, near: _End, far: _End, needed: int, wave: int
+    ) -> tuple[_End, _End, tuple[int, int]]:
+        """The end that is spared, the other, and how often to ask each."""
+        spared, willing, share = self._shares(near, far)
+        intake, learned = self._prober.intake(flow.vantage) or math.inf, self._prober.learned_rate
+        rates = {end: min(learned(end.address) or math.inf, intake) for end in (near, far)}
+        if min(rates.values()) == math.inf:
+            return spared, willing, _repeats(spared.prospect, willing.prospect, share, needed, wave)
+        slow, fast = sorted((spared, willing), key=rates.__getitem__)
+        both = rates[slow], rates[fast]
+        return slow, fast, _quickest_repeats(slow.prospect, fast.prospect, both, needed, wave)
+
     def _shares(self, near: _End, far: _End) -> tuple[_End, _End, float]:
         """The end that is hot or alone loses replies, the other end, and the first one's share."""
         prober = self._prober
@@ -564,13 +606,11 @@ class Proving:
         together = sum(set(map(prober.heat, pieces)))
         most = max(heat[other] / 2, 2 * constants.SPARED_HEAT)
         heat[piece] = max(heat[piece], min(together, most))
-        tight = {end: prober.learned_rate(end.address) is not None for end in heat}
-        willing, spared = sorted(heat, key=lambda k: (tight[k], k.unanswered > 0, heat[k]))
-        if willing.unanswered or tight[willing]:
+        willing, spared = sorted(heat, key=lambda k: (k.unanswered > 0, heat[k]))
+        if willing.unanswered:
             return spared, willing, SHARE
         is_hot = heat[spared] > max(constants.SPARED_HEAT, 2 * heat[willing])
-        share = SPARED_SHARE if is_hot or spared.unanswered else SHARE
-        return spared, willing, TIGHT_SHARE if tight[spared] else share
+        return spared, willing, SPARED_SHARE if is_hot or spared.unanswered else SHARE
 
     def _end(self, flow: Flow, hop: int, address: Address) -> _End:
         """A flow's repeats at a router count for its links in and out."""

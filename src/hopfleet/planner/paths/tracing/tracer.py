@@ -291,7 +291,18 @@ class Tracer:
     def steadiest(self, tree: Tree, places: list[Place]) -> list[Place]:
         """Behind a per-packet balancer, replies fit links that the flow has not taken. So such a
         vantage serves only where no other comes by."""
-        return [place for place in places if self.is_steady(tree, place[0])] or places
+        places = [place for place in places if self.is_steady(tree, place[0])] or places
+        return [place for place in places if place[0] not in self.vantages.slow] or places
+
+    def draw_place(self, tree: Tree, node: Node) -> Place | None:
+        """A slow vantage's only if no other seems to come by."""
+        for _ in range(constants.AIMED_TRIES):
+            if (
+                not (place := tree.draw_place(node, self.random))
+                or place[0] not in self.vantages.slow
+            ):
+                break
+        return place
 
     def is_doubted(self, arc: Arc) -> bool:
         return self.proving.doubted.issuperset(map(_pair, arc.links))
