@@ -52,3 +52,11 @@ It was measured again on six new networks of 8 vantages and 300 prefixes, once e
 | `narrow` 84003 | 100 | 99.37 | 2,882 | 2,326 | 244 | 163 |
 
 It sent 5 to 10% more probes. Paths were better on five, by up to 2.5 points, and 0.5 worse on one.
+
+## Reused addresses hid a bundle
+
+`operators` 920213 lacked 14 of a bundle's 16 links. The router before it hashes only addresses too, so the search's reused ones each took one link again and again, and counted toward its stopping point.
+Now five such flows are a trial. Later ones are sent and counted only if one address has gone two ways there, or two addresses have shown only one link.
+
+`test_so_they_are_where_balancers_hash_only_addresses` draws a bundle of six that 1 address in 41 leads to. Three of its four such cases failed before. All its cases take 2,100 to 4,600 probes, from 500 to 2,200,
+mostly at the routers after the bundle, which are six times as rare. With three addresses in place of two they took up to 5,200.

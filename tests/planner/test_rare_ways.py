@@ -61,6 +61,21 @@ def test_the_links_of_a_router_that_few_flows_pass_are_all_found(share):
     assert len(tracer.graph.interface(address("r")).after) == 6
 
 
+@pytest.mark.parametrize("share", range(4))
+@pytest.mark.parametrize("by_flow", [False, True])
+def test_so_they_are_where_balancers_hash_only_addresses(share, by_flow):
+    def way(flow):
+        rest, branch = divmod(zlib.crc32(flow.target), 41)
+        link = draw(flow, 997) if by_flow else rest
+        return f"a r s{link % 6} z" if branch == share else "a b c z"
+
+    prober, tracer, tree = planted(way, "a b c z")
+    for link in links(tracer.graph, "a r s0 z"):
+        tree.add(link, Evidence.MEASURED)
+    prober.run(Search(tracer, tree).run())
+    assert len(tracer.graph.interface(address("r")).after) == 6
+
+
 def test_a_silence_on_one_of_several_branches_is_asked_for_until_it_is_met():
     def way(flow):
         return "a * z" if draw(flow, 2) else "a c z"
