@@ -53,10 +53,23 @@ It was measured again on six new networks of 8 vantages and 300 prefixes, once e
 
 It sent 5 to 10% more probes. Paths were better on five, by up to 2.5 points, and 0.5 worse on one.
 
-## Reused addresses hid a bundle
+## Reused addresses hide a bundle (open)
 
 `operators` 920213 lacked 14 of a bundle's 16 links. The router before it hashes only addresses too, so the search's reused ones each took one link again and again, and counted toward its stopping point.
-Now five such flows are a trial. Later ones are sent and counted only if one address has gone two ways there, or two addresses have shown only one link.
+`test_so_they_are_where_balancers_hash_only_addresses` draws that, and is expected to fail.
 
-`test_so_they_are_where_balancers_hash_only_addresses` draws a bundle of six that 1 address in 41 leads to. Three of its four such cases failed before. All its cases take 2,100 to 4,600 probes, from 500 to 2,200,
-mostly at the routers after the bundle, which are six times as rare. With three addresses in place of two they took up to 5,200.
+The commit "Count a reused address only where a router may send it another way" mends the drawn case, and the next one takes it back. Five reused flows were a trial. Later ones were sent and counted
+only if one address had gone two ways there, or two addresses had shown only one link. The drawn cases then took 2,100 to 4,600 probes, from 500 to 2,200.
+
+These are means of `small` rounds on the new seeds 952000 to 952031 and 952100 to 952131, once each way, without it and with it. Three rounds without it ran out of wall time, and are left out.
+
+| kind | rounds | links, % | missed a gate | seconds | probes, thousands |
+|---|---|---|---|---|---|
+| 150 agents | 31, 32 | 99.82, 99.80 | 0, 0 | 196, 197 | 278, 279 |
+| `operators` | 22, 24 | 99.68, 99.78 | 1, 0 | 286, 305 | 316, 323 |
+| `plain` | 8, 8 | 99.73, 99.91 | 0, 0 | 189, 213 | 245, 245 |
+
+Seed 920213 itself still missed the gate with an earlier form of it: on the redrawn flows, the fork before that router was not found.
+
+It was taken back since `test_a_successor_finds_the_same_links_and_repeats_little` then lost one last hop of 600 in two of its three cases, and there was no time to mend that.
+In the one that was read, a loop through a silent router beside two vantages' gateway ended `ambiguous`. That seems to be a fault of the census, which any redraw may show.

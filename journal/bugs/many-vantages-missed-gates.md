@@ -38,6 +38,10 @@ These count the (router, vantage) pairs of five maps that had no reply of their 
 The emulator picks a reply source by the vantage's region, so its vantages agree more neatly than real ones may.
 Most of what is left is `unknown`, where a silent router and one that answers lie side by side: 0.4 to 2.6 points.
 
+## On new seeds
+With all these fixes, none of 31 rounds missed a gate (952000 to 952015 and 952100 to 952115; a further one ran out of wall time). On 12,000 pairs each, their paths were 98.8% right on average and 95.2% at worst.
+They found at least 99.5% of their links. The older code was not run on these seeds. Seed 931128's missing links did not recur, and were not traced.
+
 ## Tests
 `test_a_vantage_is_not_lent_another_ones_reply_source_there`, `test_a_gap_that_was_proved_by_another_way_into_its_router_leads_a_branch_on`, `test_so_it_does_if_one_vantage_meets_both_at_one_distance` and the last two of `tests/planner/test_reply_sources.py`.
 

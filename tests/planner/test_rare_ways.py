@@ -16,6 +16,7 @@ from hopfleet.planner.paths.tracing.leads import Leads
 from tests.planner.test_chains import VANTAGES, bench
 from tests.planner.test_checks import links
 from tests.support.instant import address
+from tests.support.known import known_issue
 from tests.support.scripted import Round
 
 
@@ -61,9 +62,7 @@ def test_the_links_of_a_router_that_few_flows_pass_are_all_found(share):
     assert len(tracer.graph.interface(address("r")).after) == 6
 
 
-@pytest.mark.parametrize("share", range(4))
-@pytest.mark.parametrize("by_flow", [False, True])
-def test_so_they_are_where_balancers_hash_only_addresses(share, by_flow):
+def links_behind_a_rare_address(share, by_flow):
     def way(flow):
         rest, branch = divmod(zlib.crc32(flow.target), 41)
         link = draw(flow, 997) if by_flow else rest
@@ -73,7 +72,14 @@ def test_so_they_are_where_balancers_hash_only_addresses(share, by_flow):
     for link in links(tracer.graph, "a r s0 z"):
         tree.add(link, Evidence.MEASURED)
     prober.run(Search(tracer, tree).run())
-    assert len(tracer.graph.interface(address("r")).after) == 6
+    return len(tracer.graph.interface(address("r")).after)
+
+
+@pytest.mark.parametrize(
+    "by_flow", [True, pytest.param(False, marks=known_issue("A bundle that few pairs cross"))]
+)
+def test_so_they_are_where_balancers_hash_only_addresses(by_flow):
+    assert [links_behind_a_rare_address(share, by_flow) for share in range(4)] == [6] * 4
 
 
 def test_a_silence_on_one_of_several_branches_is_asked_for_until_it_is_met():

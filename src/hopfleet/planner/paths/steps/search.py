@@ -13,7 +13,7 @@ from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Group
 from hopfleet.evidence.rules import flows_needed
 from hopfleet.planner import constants
-from hopfleet.planner.model.graph import THE_TARGET, Arc, Interface, Link, Node, key_of
+from hopfleet.planner.model.graph import THE_TARGET, Arc, Interface, Node, key_of
 from hopfleet.planner.model.tree import Place, Tree
 from hopfleet.planner.paths.steps import effort
 from hopfleet.planner.paths.steps.effort import Aim, flows_due, stopping_point, width
@@ -27,9 +27,6 @@ from hopfleet.planner.probing import Flow, Unsent
 
 STEP = "search"
 AT_TARGET = 2  # flows at once; more to one address would take turns, and hold up their waves
-# Flows to addresses that have passed a rare router, to see whether it hashes more than those; and
-# the addresses that would have shown a second link of a wide bundle, if it does not.
-TRIALS, WITNESSES = 5, 2
 SERVED_S = 3.0  # that a search waits for the flows of the router before
 
 
@@ -44,8 +41,6 @@ class _Tally(Aim):
     care: float = 1
     missed: int = 0  # of those that were sent
     passed: int = 0  # flows, whatever they were sent for
-    trials: int = 0
-    repeats: int = 0  # that passed too, but may have had no choice; see `Search._can_differ`
     pending: int = 0
     lacks: set[Interface] = field(default_factory=set)  # next hops that it is thought to have
     sides: dict[Arc, bool] = field(default_factory=dict)  # see `effort.doubted_sides`
@@ -68,9 +63,7 @@ class Search:
         self._explained = Counter[int]()  # flows of each vantage
         self._hits_roamed: set[bool] = set()
         self._to_target = 0  # flows under way to its own address
-        # By router and vantage: the targets that passed it, each with its first next hop.
-        self._passers = defaultdict[tuple[Node, int], dict[Address, Interface]](dict)
-        self._by_flow: set[Node] = set()  # that have sent one target two ways
+        self._passers = defaultdict[tuple[Node, int], list[Address]](list)  # targets, by vantage
         self._revisited: set[Node] = set()
         self._judged: set[Arc] = set()
         self._endless = tree.destination.endless
@@ -134,11 +127,7 @@ class Search:
                 break
             if not (places := self._places(self._tree, tally, flows)):
                 break
-            trials = (
-                max(TRIALS - tally.trials, 0) * tally.is_rare
-            )  # which tell the rest where to go
-            for some in filter(None, (places[:trials], places[trials:])):
-                await tracer.tasks.gather(self._send(tally, place) for place in some)
+            await tracer.tasks.gather(self._send(tally, place) for place in places)
             self._enrol()
         self._enrol()
         tally.is_running = False
@@ -299,7 +288,7 @@ class Search:
         lacking = effort.flows_worth(arcs, tally.worth * thrift / toll**2) - tally.passed
         if tally.has_new_arc and tally.passed < 2 * stopping_point(width(arcs)):
             for bundle in bundles(arcs):
-                links, flows = width(bundle), sum([arc.flows for arc in bundle]) - tally.repeats
+                links, flows = width(bundle), sum([arc.flows for arc in bundle])
                 lacking = max(lacking, (flows_due(bundle) - flows) * width(arcs) / links)
                 if flows < stopping_point(links) / 2:
                     tally.promise = max(tally.promise, (3 * links - 1) * tally.care)
@@ -339,14 +328,10 @@ class Search:
         roam |= self._to_target >= AT_TARGET and not needs_own
         flow = tracer.flow(self._tree, vantage, roam=roam)
         # Many balancers hash only addresses, and let each further flow to one take the same way.
-        is_repeat, is_rare = False, aimed.trials or aimed.is_rare
-        if is_rare and (targets := self._passers.get((aimed.at.node, vantage))):
-            is_repeat = aimed.trials < TRIALS or self._can_differ(aimed.at.node, vantage)
-            if is_repeat:
-                aimed.trials += 1
-                flow.target, flow.drawn = tracer.random.choice([*targets]), None
+        if aimed.is_rare and (targets := self._passers.get((aimed.at.node, vantage))):
+            flow.target, flow.drawn = tracer.random.choice(targets), None
         self._to_target += not roam
-        passed = await self._follow(aimed, flow, hop, is_repeat=is_repeat)
+        passed = await self._follow(aimed, flow, hop)
         self._to_target -= not roam
         if aimed.at.node in passed:
             aimed.hits += 1
@@ -359,25 +344,6 @@ class Search:
         if aimed.care > 1 and not all(map(tracer.may_search, met)):
             aimed.care = aimed.promise = 1
         return flow
-
-    def _can_differ(self, node: Node, vantage: int) -> bool:
-        """Whether another flow to a target that has passed a router is as good as a new target's.
-        It is not if that router too hashes only addresses."""
-        is_narrow = width(self._tree.next.get(node, [])) == 1
-        return node in self._by_flow or (
-            is_narrow and len(self._passers[node, vantage]) >= WITNESSES
-        )
-
-    def _count(self, flow: Flow, link: Link, *, is_repeat: bool) -> None:
-        node = link.near.node
-        if self._passers[node, flow.vantage].setdefault(flow.target, link.far) is not link.far:
-            self._by_flow.add(node)
-        if not (tally := self._tallies.get(node)):
-            return
-        if is_repeat and not self._can_differ(node, flow.vantage):
-            tally.repeats += 1
-        else:
-            tally.passed += 1
 
     async def _explain(self, flow: Flow) -> None:
         """A flow that meets the tree at a distance that no branch has shows another branch, or
@@ -407,9 +373,7 @@ class Search:
             return 1
         return 1 + constants.HEAT_PRICE * prober.heat(address) ** 2
 
-    async def _follow(
-        self, first: _Tally, flow: Flow, hop: int, *, is_repeat: bool = False
-    ) -> Container[Node]:
+    async def _follow(self, first: _Tally, flow: Flow, hop: int) -> Container[Node]:
         """For as many hops as have a use for it. Returns the routers passed."""
         tracer, tallies = self._tracer, self._tallies
         passed: dict[Node, None] = {}  # a set's order would follow addresses in memory
@@ -427,9 +391,11 @@ class Search:
                     tally.pending -= 1
                 if tally.has_new_arc:
                     tracer.counts.share(links)
-                for link in links:
-                    if (node := link.near.node) not in passed:
-                        self._count(flow, link, is_repeat=is_repeat)
+                for node in [link.near.node for link in links]:
+                    if node not in passed and node in tallies:
+                        tallies[node].passed += 1
+                    if node not in passed:
+                        self._passers[node, flow.vantage].append(flow.target)
                     passed[node] = None
                     if self._is_endless(node):
                         self._endless.add(node)
@@ -442,8 +408,7 @@ class Search:
                     break
                 tally = tallies.get(last.node)
                 if tally and self._lacks(tally) <= 0:
-                    # Its arc may yet grow wider.
-                    tally.resting += [(flow, hop)] * (tally.has_new_arc and not is_repeat)
+                    tally.resting += [(flow, hop)] * tally.has_new_arc  # which may yet grow wider
                     break
         # A search that counted on this flow has ended, and the flow may have shown further links.
         for tally in filter(None, map(tallies.get, passed)):
