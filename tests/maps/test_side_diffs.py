@@ -50,6 +50,16 @@ def test_a_link_that_too_few_probes_crossed_is_a_candidate_too(tmp_path, order, 
     assert {*CHAIN} <= {*ends(cause.links + cause.alternatives)}
 
 
+def test_the_headline_does_not_pass_thin_evidence_off_as_no_change(tmp_path):
+    whole, side = Sketch(), Sketch()
+    whole.route(0, 0, [1, 2, 3, 5, 9], flow=2)
+    side.route(0, 0, [1, 2, 4, 6, 9], flow=1)
+    answer = diff(whole.build(tmp_path / "1"), side_map(side, tmp_path / "2", 2))
+    assert not answer.changed.pairs
+    unsure = answer.pairs_by_change["unconfirmed"]
+    assert unsure and next(render.diff(answer)).endswith(f"for certain; {unsure} unconfirmed")
+
+
 @known_issue("A slow side map")
 def test_one_origin_is_mapped_from_many_vantages_within_two_minutes(tmp_path):
     """As it is from five. A side round is planned like any other."""

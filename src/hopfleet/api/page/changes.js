@@ -124,6 +124,7 @@ export function drawChanges({ manifest, only }, diff) {
     note(
       `Since map ${diff.old}, with ${plural(diff.pairs_compared + diff.pairs_unknown, diff.sampled ? "sampled path" : "path")} compared`,
       diff.pairs_unknown > 0 && `, ${count(diff.pairs_unknown)} of them only in part, as some hops are unknown`,
+      diff.pairs_by_change.unconfirmed > 0 && `. More may have changed than is listed: the evidence for ${plural(diff.pairs_by_change.unconfirmed, "path")} is too thin`,
       ". Targets: ",
       `${count(diff.targets_added)} added, ${count(diff.targets_removed)} removed, `,
       `${count(diff.newly_traced)} newly traced, ${count(diff.newly_unfinished)} newly unfinished.`,

@@ -43,8 +43,8 @@ def _build_pop(wiring: Wiring, domain: Domain, size: int, city: Place) -> list[i
     if len(leaves) >= 2 and wiring.chance(0.6):
         spines = max(1, min(4, len(leaves) // 3 + wiring.rng.randrange(2), len(leaves) - 1))
         uplinks, leaves = leaves[:spines], leaves[spines:]
-        for reference_path in uplinks:
-            _home(wiring, reference_path, backbone)
+        for spine in uplinks:
+            _home(wiring, spine, backbone)
     for n, leaf in enumerate(leaves):
         chained = n and domain.tier == Tier.ORIGIN and wiring.chance(0.2)
         _home(wiring, leaf, [wiring.rng.choice(leaves[:n])] if chained else uplinks)

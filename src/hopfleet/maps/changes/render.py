@@ -33,7 +33,10 @@ def diff(answer: answers.Diff) -> Iterator[str]:
     paths = counted(
         answer.pairs_compared + answer.pairs_unknown, "sampled path" if answer.sampled else "path"
     )
-    yield f"map {answer.old} to map {answer.new}: {answer.changed.pairs:,} of {paths} changed"
+    changed = f"{answer.changed.pairs:,} of {paths} changed"
+    if unsure := answer.pairs_by_change.get("unconfirmed"):  # or the rest would read as the same
+        changed += f" for certain; {unsure:,} unconfirmed"
+    yield f"map {answer.old} to map {answer.new}: {changed}"
     yield from (f"map {version} is a side map of {of}" for version, of in answer.sides.items())
     yield from (
         source(version, True, answer.why_partial.get(version)) for version in answer.partial
