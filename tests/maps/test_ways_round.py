@@ -16,6 +16,7 @@ from hopfleet.maps import render, words
 from hopfleet.maps.explain import detailed_route
 from hopfleet.maps.queries import traffic
 from hopfleet.maps.queries.drains import usage
+from hopfleet.maps.queries.drains.subjects import Subject
 from hopfleet.maps.reader import Map
 from tests.support.known import known_issue
 from tests.support.lab import tiny
@@ -331,3 +332,15 @@ def test_the_drain_of_an_as_counts_apart_the_paths_that_may_pass_it_unseen(
     assert f"cannot tell of {'about ' * (not most_paths)}2 more paths {words.UNSEEN}" in (
         render.traffic(answer)
     )
+
+
+@known_issue("Slow questions at full size")
+def test_a_drain_of_a_last_hop_works_out_no_paths_to_other_origins(tmp_path, monkeypatch):
+    def judge(self, pairs, judge=Subject.judge):
+        judged.update(pairs.prefixes.tolist())
+        return judge(self, pairs)
+
+    asked, judged = Drains(Drawing(2).sites("core e# last#", 3, 2), tmp_path), set()
+    monkeypatch.setattr(Subject, "judge", judge)
+    traffic.drain(asked._map, asked._addresses["last0"], [])
+    assert judged <= {0, 1}
