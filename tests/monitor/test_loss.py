@@ -73,6 +73,14 @@ def test_routers_that_others_keep_short_of_replies_are_no_loss(tmp_path, routers
     assert watch.routers.counters().tallies["drops"].sum() > 30
 
 
+@known_issue("A false `loss` event")
+def test_a_whole_row_of_routers_that_others_keep_short_of_replies_is_no_loss(tmp_path):
+    scene = Scene(chain(Fate.DARK, drain=0.9), tmp_path, watched=PAIRS)
+    for trait, value in {"rate": 2, "burst": 1, "drained": True}.items():
+        scene.network.routers[trait][scene.drawing.routers("A B C last")] = value
+    assert not scene.watch().run(90)
+
+
 def test_loss_is_found_once_a_lost_pair_is_back(scene):
     (watch := scene.watch()).change(scene.fail("A B", Transient.BLACK_HOLE))
     assert "loss" not in [each.kind for each in watch.run(100)]
