@@ -53,3 +53,25 @@ Many links that work stay `link_down` with `may_be_idle`: 40% of the drawn route
 One return took 72 s, against at most 20 s; that was not looked into.
 
 On Linux routers with static routes, one run: a drained link was `link_unused` after 14 s, and `link_down` 22 s after it then failed.
+
+## Why links stay untold
+
+The model now says, by the truth and by every address of a link's routers, known or not, why a working link was called down.
+
+| | seeds 7001 to 7012, at 187c5f03 | 7013 to 7026, at 4cbc4375 |
+|---|--:|--:|
+| changes | 228 | 286 |
+| no probe to either router is routed across the link | 37 | 55 |
+| one is, but that router ignores it | 51 | 20 |
+| a member of a bundle | 8 | 7 |
+| only a probe to an address that no map has would be answered | 0 | 1 |
+| scored as one that a probe could have shown | 0 | 1 |
+| failures that were not named | 1 | 1 |
+
+- The one that is scored as false (7013) was undecidable when it was told. A second drain, seconds later, routed probes across the link, and the model judges by the network at the episode's end. The earlier five were not found again; the seeds past 7026 were not run.
+- The first miss was [a failed member that passed for unused](../bugs/failed-member-of-a-bundle-was-unused.md), which is mended. In the second (7018), two links of one path failed together, and the other way into the router between them was named in place of its exit.
+
+Two ways to settle more were thought through, and not built:
+
+- **A probe that passes the near router and then falls silent,** for routers that ignore probes. A link that keeps its carrier and forwards nothing gives the same packets, and that must page.
+- **A bundle's member by its own address, or by flows.** No flow crosses a drained member. Its address also answers through a sibling if only one end has seen it fail, and an Echo Reply does not say by which link its request came.
