@@ -44,6 +44,21 @@ Most gains are from one simulated round of 427,000 probes and 150 agents, which 
 | `Positions.near` copies no rows | 12 | 230 to 160 µs at 300,000 addresses; **but 46 to 54 with few** |
 | whether an identity is echoed is read from three rows, not 603 | 1.9 | not timed |
 
+## All together
+
+**The gain is under 1% in small rounds.** The shares above add up to about 13%, in different phases, so a full-size shard may gain a few per cent. That is a guess.
+
+Old (187c5f03) and new, with only these changes, ran at once on one core, in virtual time. Each pair saved the same findings. So did a round of `internet` that was cut short, and two more of this size, with the heap's change too.
+
+    python -m bench.replaying --seeds 45 --size medium --set agents=150 --set prefixes=200 \
+        --set routers=900 --set origins=8 --set transits=20 --set core_routers=24
+
+| seed | probes | shards, µs a probe: old, new | keeper | helper | the whole simulation |
+|---|--:|--:|--:|--:|--:|
+| 45 | 303,218 | 249.6, 248.2 | 24.9, 25.1 | 59.6, 59.1 | 459.9, 457.9 |
+| 46 | 316,135 | 273.4, 270.7 | 34.8, 34.7 | 59.9, 57.4 | 510.6, 507.0 |
+| 47 | 305,018 | 280.9, 279.0 | 27.1, 27.1 | 63.6, 63.1 | 513.9, 511.8 |
+
 ## Tried, and not kept
 
 | | result |
