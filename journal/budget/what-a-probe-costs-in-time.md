@@ -43,6 +43,21 @@ New seeds of `small`, cut to 150 prefixes, 130 routers and 8 vantages:
 
 All had every link and last hop, and no false fact. `internet` missed the gate for drops before and after. Most wrong paths on seed 923 had `unknown` for a hop that is truly silent.
 
+## On many seeds
+
+Seeds 1101 to 1132 of that small size, with all the changes together. Eight `plain` rounds were the same, probe for probe, and no round had a false fact.
+
+| | `internet` before | after | `field` before | after |
+|---|--:|--:|--:|--:|
+| median seconds | 1,426 | 1,132 | 339 | 281 |
+| longest | 3,335 | 3,876 | 760 | **2,661** |
+| rounds that were faster than before | | 23 | | 22 |
+| missed the gate for paths; links; last hops | 4; 1; 0 | 4; 1; **3** | 4; 1; 0 | 3; 0; 0 |
+
+Why three rounds missed the gate for last hops is unknown. The gain is smaller than the first few seeds suggested.
+
+**Lending places made two `field` rounds eight times as long.** Probes that a router with a limit on Unreachables may refuse go one by one, since the first often shows that the others are free. With places lent, 780 probes of the sample were booked at that limit before the first had gone. If such probes keep their places, those rounds take 318 and 509 s for 1,802 and 2,661.
+
 ## Tried, and not kept
 
 **Trees that go on without a third of their walks** after 20 s, once some limit holds the round. On seed 732 the work began far sooner, but was 98% done after 1,100 s either way: one router of 1 a second gave 450 replies in both. One false limit would have switched it on in a full-size round. The drawn policer's figures above were taken with it.
