@@ -98,8 +98,11 @@ class Discovery:
         return is_full
 
     def _seat(self, request: Request, sent: list[Request]) -> None:
+        """A dear one never lends its place, or the next would be booked as dear too."""
         sent.append(request)
-        if request.flow.prefix != NO_PREFIX and self._responder_estimate.may_crawl(request.flow):
+        flow, estimate = request.flow, self._responder_estimate
+        may_lend = flow.prefix != NO_PREFIX and estimate.may_crawl(flow)
+        if may_lend and not estimate.dear_refuser(request):
             self.queued[request] = self._now + LENT_S
 
     def has_lost_place(self, request: Request) -> bool:
