@@ -41,14 +41,14 @@ def tight_and_half_listed():
     return drawing, network, replace(network.job(), inventory=inventory)
 
 
-def is_cured(tmp_path, draw, seed):
-    """Whether its drops end within a minute, and the next round spares it."""
+def is_cured(tmp_path, draw, seed, within_s=60):
+    """Whether its drops end in time, and the next round spares it."""
     drawing, network, job = draw()
     job, out = replace(job, settings=Settings(seed=seed)), tmp_path / str(seed)
     options = {"make_keeper": keeper_of_a_large_network}
-    first = simulate(network, job, out / "first", limit_s=90, **options)
+    first = simulate(network, job, out / "first", limit_s=within_s + 30, **options)
     overruns_s = first.counters.overrun_times["at_s"] - first.counters.began_s
-    if (overruns_s > 60).sum() >= 0.1 * len(overruns_s):  # pieces that it has yet to find
+    if (overruns_s > within_s).sum() >= 0.1 * len(overruns_s):  # pieces that it has yet to find
         return False
     shared = [row[0] for row in read_limits(first.map_dir) if row[1] == SHARED_LIMIT]
     if {network.router_of(each) for each in shared} != set(drawing.routers("hub")):
@@ -58,16 +58,15 @@ def is_cured(tmp_path, draw, seed):
     return asked["requests"] > 100 and asked["drops"] <= 0.01 * asked["requests"]
 
 
-def test_its_drops_end_and_the_next_round_spares_it(tmp_path):
-    assert is_cured(tmp_path, behind_chains, seed=1)
+@pytest.mark.parametrize("draw", [behind_chains, tight_and_half_listed])
+def test_its_drops_end_and_the_next_round_spares_it(tmp_path, draw):
+    assert is_cured(tmp_path, draw, seed=1, within_s=45)
 
 
-@pytest.mark.parametrize(
-    "rounds", [any, pytest.param(all, marks=known_issue("A tight router that is half listed"))]
-)
-def test_so_they_do_at_a_tight_one_that_is_half_listed(tmp_path, rounds):
-    """In two rounds of three, its pieces get limits of their own before a pool is tested."""
-    assert rounds(is_cured(tmp_path, tight_and_half_listed, seed) for seed in range(1, 11))
+@known_issue("A tight router that is half listed")
+def test_so_they_do_in_every_round_at_a_tight_one_that_is_half_listed(tmp_path):
+    """In some, its pieces get limits of their own before a pool is tested."""
+    assert all(is_cured(tmp_path, tight_and_half_listed, seed) for seed in range(1, 11))
 
 
 def test_a_calm_round_tests_no_pool(tmp_path, monkeypatch):

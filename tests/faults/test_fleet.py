@@ -102,9 +102,7 @@ class Fleet:
             self.readers.wait_for(self.out)
         targets, readings = self.directory / "targets.csv", list(self.readers.readings)
         verdicts = check(
-            Evidence(
-                targets, self.receipts, self.out, self.counters, readings, self.maps, self.network
-            )
+            Evidence(targets, self.receipts, self.out, self.counters, readings, self.maps)
         )
         self.maps.append(self.out)
         self.emulator.reset()

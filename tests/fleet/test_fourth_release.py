@@ -26,17 +26,21 @@ def site(tmp_path, request):
 
 
 @pytest.mark.parametrize(
-    ("site", "source"),
-    [("fourth", "data"), ("fourth", "backup"), ("deployed-fifth", "backup")],
+    ("site", "source", "options"),
+    [
+        ("fourth", "data", []),
+        ("fourth", "backup", []),
+        ("deployed-fifth", "backup", ["--lost=a"]),  # its port differs
+    ],
     indirect=["site"],
 )
-def test_its_map_events_tokens_and_saved_results_are_kept(site, source, monkeypatch):
+def test_its_map_events_tokens_and_saved_results_are_kept(site, source, options, monkeypatch):
     root, answers = site.directory, site.directory / "answers"
     fleet = Deployment(site, "a", "embedded", every_hours=0)
     if source == "backup":
         fleet.stop()
         shutil.rmtree(root / "data", ignore_errors=True)
-        site.run("restore", "backup", CONFIG, "--name=a", "--lost=a")  # its port differs
+        site.run("restore", "backup", CONFIG, "--name=a", *options)
         fleet.start()
         fleet.confirm("--from=a")
     assert fleet.until_up().paused

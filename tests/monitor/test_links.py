@@ -106,12 +106,10 @@ def test_a_link_that_returns_too_late_for_its_round_gives_no_event_after_it(tmp_
 def test_each_link_of_a_bundle_returns_by_itself(tmp_path):
     watch = (scene := Scene(backbone().widen("A B", 12), tmp_path)).watch()
     links = [scene.link("A B") + n for n in range(5)]
-    # One new flow a second looks for each return, and one in eleven takes that link. So 3% of
-    # all draws need over 70 s, and the two minutes in which a link is to be named are the bound.
-    for kind, some, seconds in (Kind.LINK_DOWN, links, 70), (Kind.LINK_UP, links[1:], 120):
+    for kind, some in (Kind.LINK_DOWN, links), (Kind.LINK_UP, links[1:]):
         for link in some:
             watch.change(Change(kind, link))
-        assert [each.kind for each in watch.run(seconds)] == [kind] * len(some)
+        assert [each.kind for each in watch.run(70)] == [kind] * len(some)
 
 
 def test_two_links_of_one_path_that_fail_together_are_both_named(tmp_path):

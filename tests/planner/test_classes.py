@@ -63,7 +63,8 @@ def test_a_prefix_lists_only_its_own_branches_of_a_wide_fork(tmp_path, seed):
 
 
 def test_a_prefix_seldom_lists_more_than_its_own_of_twelve_branches(tmp_path):
-    assert sum(bool(foreign_branches(tmp_path / str(n), n, 12)) for n in range(10)) <= 1
+    wrong = {n for n in range(10) if foreign_branches(tmp_path / str(n), n, 12)}
+    assert len(wrong) <= 1 and not wrong & {0, 1}
 
 
 @pytest.mark.parametrize("most", [allowance.BLOCK_PROBES, 0])

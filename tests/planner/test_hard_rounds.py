@@ -6,7 +6,6 @@ import pytest
 
 from hopfleet.core.addresses import parse
 from hopfleet.core.job import Budget, Prefix, Settings
-from hopfleet.lab.faults.excuses import Excuses
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
 from tests.support.lab import tiny
 from tests.support.scripted import Round, Script
@@ -89,11 +88,6 @@ def test_nothing_is_sent_to_blocked_targets_or_routers(tmp_path):
     result = Round(network, replace(job, blocklist=(*blocked, infrastructure)), tmp_path)
     result.check_promises()
     unfinished = {r["prefix"]: r["reason"] for r in result.rows("destinations") if r["reason"]}
-    excuses = Excuses(network, result.run.counters)
-    for row in result.rows("destinations"):
-        if row["reason"] == "ambiguous":  # only probes toward its routers could have read the loop
-            assert excuses.holds(row["prefix"], row["reason"], row["candidates"])
-            del unfinished[row["prefix"]]
     assert unfinished == {network.prefix_text(n): "blocked" for n in range(0, len(lengths), 3)}
     sent = [
         bytes(t) for b in result.run.batches if "hops" in b for t in b["hops"]["target"].to_pylist()

@@ -131,8 +131,7 @@ def test_an_earlier_releases_map_serves_as_a_forecast(tmp_path, release):
 
 
 def test_every_long_way_that_a_pair_met_is_listed(tmp_path):
-    network, wrong = Network.load(unpack(tmp_path, "first") / "network"), 0
+    network = Network.load(unpack(tmp_path, "first") / "network")
     for seed in range(10):  # most have such a pair
         run = simulate(network, network.job(), tmp_path / str(seed), tmp_path / "map", seed=seed)
-        wrong += run.score.paths.accuracy.whole - run.score.paths.accuracy.part
-        assert wrong <= 2  # a known issue, which `maps/test_shifted_silences` draws
+        assert run.score.paths.accuracy.share == 1

@@ -95,7 +95,7 @@ def test_a_loop_that_passes_while_it_is_read_is_not_taken_for_loss(disturb, at_s
     network = sites().network()
     disturb(network, "loop", range(24), 4, at_s, for_s)
     check(count := Count(network))
-    assert count.prober.now < 380
+    assert count.prober.now < 350
 
 
 def as_one_origin(drawing):
