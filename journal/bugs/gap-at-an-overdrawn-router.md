@@ -19,7 +19,7 @@ A router that other shards still overdraw then can pass as before.
 
 ## Test
 
-`test_a_router_that_was_overdrawn_all_through_a_proof_makes_no_gap` in `tests/planner/test_rare_ways.py`. It mutes the router until that moment.
+`test_a_router_that_was_overdrawn_all_through_a_proof_makes_no_gap` in `tests/planner/test_rare_ways.py`. It muted the router until that moment, and now does for just under the length of an outage: see [the second reading](../testing/second-reading-of-changed-tests.md#since-the-release-66c9476b).
 
 ## Cost
 

@@ -16,3 +16,5 @@ The second look marked the prefix as outdated by itself, and so went round the b
 
 **Since then.** The bound on alarms threw true doubts away too, and is gone. Such a second look is now repeated, and raises no alarm if two routers answer.
 Repairs run side by side, and on the round's graph: see [finite credit](../changes/credit.md). The tests are in `tests/planner/test_credit.py`, and replace the one above.
+
+**Later.** That test went with the alarms' own bound. `test_an_alarm_that_outlasts_the_repairs_is_published`, in `tests/planner/test_credit.py`, succeeds it.

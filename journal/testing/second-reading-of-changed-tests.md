@@ -187,3 +187,50 @@ These verdicts are model-labelled, by a model that wrote none of the changes. It
 
 Of the new tests up to dd1bf412, 52 were run on the source of 9883eb43, and 50 fail† there in at least one case, some perhaps only for a missing name.
 Of the other two, one fails† just before its fix (8d11a078), and one guards input that was already read rightly. No new test was found that asserts nothing.
+
+## Since the release 66c9476b
+
+These verdicts are model-labelled, by a model that wrote none of the changes. It read each removed or changed line of the tests, the audit, the fault checkers and the emulator.
+Of tests that are new since then, it read the later changes to their assertions. † marks a single run of the old form, in virtual time.
+
+**Restored,** since the old form passes†. The first three can fail by chance when a change redraws the flows.
+
+| where | what holds again |
+|---|---|
+| `monitor/test_links.py`, a bundle | Its links' returns are named in 70 s, for 120. Its author found that 3% of draws take longer |
+| `planner/test_last_map_forecasts.py`, long ways | No path of ten rounds is wrong, for two |
+| `planner/test_classes.py`, twelve branches | The release's two seeds list no foreign branch. The bound over ten seeds stays |
+| `planner/test_hard_rounds.py`, blocked routers | No target may be `ambiguous` |
+| `planner/test_passing_ends.py`, a loop that passes | 350 s, for 380 |
+| `budget/test_pools.py` | Drops end within 45 s, for 60. At the half-listed router they do so on the first seed, where any of ten sufficed |
+| `faults/test_fleet.py` | No target may be `unstable` or `ambiguous`. Eight simulated storms on its network had none. `hopfleet demo` still accepts those that have a true cause |
+| `fleet/test_fourth_release.py` | That release's backup is restored without `--lost` |
+
+**Weaker, and still so.** The [known issues](../../docs/known-issues.md) or limits have what a user would notice.
+
+| where | change | the old form today |
+|---|---|---|
+| `bench/simulated_faults.py` | A target may be `ambiguous`, if it truly loops and the round without faults says the same | Storm 25 has one† |
+| `coordinator/test_{revocations,lost_cuts,copies}.py`, `agent/test_guard.py`, `fleet/test_{upkeep,remembering_agents}.py` | Agents handed revocations, cuts and blocks back to a restored fleet. Now it waits for `confirm`, and the operator repeats them | That code is gone. The wait is tested, and needs no agent |
+| `store/test_results.py` | A bare majority resumed by itself after a clean stop | It waits for `hopfleet lost` |
+| `coordinator/test_roster.py` | A removed replica that is cut off was an expected failure. The test now retires it first | With `--lost`, only the operator's word keeps it out |
+| `planner/test_witnesses.py` | 32 witnesses at a last hop behind which a target answers | 2†, one for each dark prefix |
+| `planner/test_rerouting.py` | The test of second looks that always differ is gone. Its paths had to be right | Its repairs stay bounded, but both paths are `unknown`†. `test_credit.py` has its successor |
+| `maps/test_branches.py`, `test_shifted_silences.py` | Three silent hops need a reply of the vantage's own | One is now pinned as `unknown` without it |
+| `maps/test_bases.py` | A loop with two readings was `likely` | It is `ambiguous` |
+| `monitor/test_loss.py` | A loss was estimated within a half. A second lossy link lost 10% | 15% for a true 10%†, and no event within 4 minutes† |
+| `simulator/test_weather.py` | Up to 18 paths may mix a flapping route's states, for none | Not run |
+| `simulator/test_costs.py` | A pin of 235 s, for 187.5 | 190 s† |
+| `planner/test_cohorts.py` | A pin of 2.12 replies a prefix, for 1.5 | 2.07† |
+| `planner/test_loop_costs.py` | Under 50 probes a prefix as a mean of eight seeds, for one seed | 53† on one of three shapes |
+
+**Changed, and no promise lost.**
+
+| where | change |
+|---|---|
+| `planner/test_rare_ways.py` | The router is mute for 38 s, where it was until the proofs ended. That now makes a false gap†: the gap has lasted an outage's 40 s by then |
+| `planner/test_passing_silences.py` | The cancel comes at 40 s, for 50. By 50 s the true silence has lasted† |
+| `planner/test_membership.py` | One of five seeds shows the class at its first prefix† |
+| the audit | It runs in several processes, and a test holds their score equal to one's. Only the new profile `internet` gets looser gates, and only a vantage that the emulator took down is excused |
+| the emulator | The floor now counts limits on Unreachables and ignores those of silent routers, so ratios to it differ from the release's on such networks. A useless quote is now shorter, since agents can read the old ones |
+| `docs/tasks/incident.md` | The first line of `diff` may go on, with the count of unconfirmed paths |
