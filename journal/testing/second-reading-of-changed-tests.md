@@ -203,7 +203,7 @@ Of tests that are new since then, it read the later changes to their assertions.
 | `planner/test_hard_rounds.py`, blocked routers | No target may be `ambiguous` |
 | `planner/test_passing_ends.py`, a loop that passes | 350 s, for 380 |
 | `budget/test_pools.py` | Drops end within 45 s, for 60. At the half-listed router they do so on the first seed, where any of ten sufficed |
-| `faults/test_fleet.py` | No target may be `unstable` or `ambiguous`. Eight simulated storms on its network had none. `hopfleet demo` still accepts those that have a true cause |
+| `faults/test_fleet.py` | No target may be `unstable` or `ambiguous`. Eight simulated storms on its network had none, and the test of every kind of fault passed with real processes. `hopfleet demo` still accepts those that have a true cause |
 | `fleet/test_fourth_release.py` | That release's backup is restored without `--lost` |
 
 **Weaker, and still so.** The [known issues](../../docs/known-issues.md) or limits have what a user would notice.
