@@ -105,6 +105,7 @@ Each entry gives a problem, the options that were tried, and their figures at th
 - [A full-size shard, profiled in mid-round](speed/waiting-for-memory.md)
 - [Passes that grow with the round](speed/passes-that-grow.md)
 - [The first full-size round that passed every gate](speed/the-first-full-size-pass.md)
+- [A cold and a warm full-size round](speed/a-full-size-pair.md)
 - [A core for every shard, and a warm round while machines fail](speed/a-core-for-every-shard.md)
 - [Where a full-size round's time goes](speed/where-the-time-goes.md)
 - [The new layout](speed/layout.md)

@@ -1,46 +1,37 @@
-# A cold and a warm round at full size
+# A cold and a warm full-size round
 
-`meridian` 300301 ran on real processes, with 14 shards on 16 cores of a busy machine. The cold round had 28 cores for its first 5 minutes. Each ran once, and both were cancelled.
+`hopfleet demo --size meridian --seed 940401 --set refusing_unused=0.5 --rounds 2`, at 187c5f03. It ran once, on a new seed, on 20 cores of its own (AMD EPYC). Tests filled the machine's 12 other cores, and shared its memory and caches.
+In the cold round, shards and the keeper were sampled now and then, without being paused. [The manual](../../docs/performance.md#meridian) has the scores.
 
-| | cold, c015dd1 | warm, 0a495225 |
-|---|---|---|
-| cancelled after | 72 min, with every target traced | 33 min, at a progress of 55% and 88% of the last hops, for want of cores |
-| probes | 111M, of which 109M in 46 min | 72M. The cold round had sent 81M at 52% |
-| hottest core router | 84,000 replies | 59,000 so far |
-| CPU; shards' memory | 830 core-minutes; 33 GB | 510; 40 GB |
+## The cold round
 
-## The cold round's tail
+It was not void: the emulator was 234 ms behind at most. It ended by itself, and **missed two gates, each by one case.**
 
-It took 26 minutes for 2% of the probes, and no smaller network had shown its causes.
+- An unlisted router with seven interfaces was asked 100 times in one second of the close, and dropped one reply.
+- One of 40,000 paths had a false silent hop.
 
-| cause | now |
-|---|---|
-| after a witness dropped out, all 567 other vantages were owed a turn, and took it one by one | it is replaced at once |
-| two routers before a silent last hop passed for a stop, and up to 1,250 prefixes were traced again | no longer a stop |
-| late vantages, the route check and appeals ran in series after all blocks | [they run beside the blocks](../changes/repair.md) |
-| the largest origin's sweeps waited for its loops, and ended 12 minutes after the other shards | they no longer wait |
-| one tree's search ran for 130 s | unchanged |
+[The round before](the-first-full-size-pass.md) passed both gates, on another seed, and one on separate machines had four such hops. So one pass does not show that a full-size round passes: what happens once in 40,000 paths decides it.
 
-No full-size round has reached its tail since.
+The map said two more things that no gate judges. It called four routers `dropping` that had dropped nothing. And since some traced prefix had lost its paths in the close, it named all 600 vantages as `lost_paths`.
 
-## Why the warm round was no faster
+| | minutes | how it is counted |
+|---|--:|---|
+| half, 90% and 98% of its 99.5M probes | 28, 56, 64 | |
+| the last probe | 75.7 | |
+| the published map | 79.6 | |
+| the limit of any system | 3.3 | 20,000 prefixes behind one last hop, at 100 replies a second |
+| for the probes that it sent: hubs | 20.0 | the hottest router's 59,957 replies, at 50 a second |
+| for the probes that it sent: cores | 60.8 | 1,216 core-minutes with the emulator, over 20 cores |
 
-| probes, M | cold at 1,453 s | warm at 1,646 s |
-|---|--:|--:|
-| progress | 40% | 43% |
-| census | 28.3 | 28.3 |
-| search, branch, face and loop | 14.3 | 5.9 |
-| membership | 7.4 | 8.1 |
-| spanning | 5.9 | 5.2 |
-| proofs and passages | 5.3 | 7.5 |
-| checks of steps | 2.0 | 2.3 |
+| step | probes, M | replies of the busiest hub | half of the shards had sent 99%, min | the last |
+|---|--:|--:|--:|--:|
+| `census` | 31.5 | 3,103 | 61.6 | 62.6 |
+| `span` | 16.2 | 11,717 | 64.0 | 64.3 |
+| `member` | 9.8 | 1,598 | 64.0 | 64.3 |
+| `search` | 9.5 | 12,368 | 63.6 | 64.0 |
+| `recheck` | 8.3 | 3,591 | 67.0 | 72.8 |
+| `prove` | 8.0 | 24,064 | 67.4 | 73.1 |
+| every target settled | | | 67.7 | 75.5 |
 
-- The forecast spares searches, but the census and membership are over half of the probes, and cost as much as before.
-- For nearly 10 minutes no tree began, as all waited for the links of the slowest hubs. Trees now begin at 85% of the links, which is not measured at this size.
-- Hubs gave 11,000 to 35,000 replies to spanning, and up to 14,000 to checks of steps. At 36 a second, those alone take up to 17 minutes.
-- The keeper needed 46 s to start. Its CPU for that has since fallen from 35 to 16 s. With 400,000 claims queued it was 98% busy.
-
-## Shards' CPU
-
-A probe costs a shard 140 to 220 µs, and no function has 3% of that. Reading the loads of routers took 3.5%, as every reply changed one. The keeper now passes on only those that have moved.
-That gain was not measured by itself.
+The shards were computing or ready to for 64 minutes, as before. After that the machine was idle: from minute 68 the fleet sent some 250,000 probes in eight minutes, mostly at under 100 a second, while a few shards [traced prefixes again](closing-a-round.md#repairs-at-the-close).
+That is the cheapest tenth of the round to win back. Proofs, and not spanning, were this hub's largest load, so which step loads a hub depends on the network.
