@@ -3,16 +3,20 @@
 import asyncio
 from unittest.mock import AsyncMock
 
+import numpy as np
 import pytest
 
 from hopfleet.coordinator.hosting import monitoring
 from hopfleet.core.tasks import Future
+from hopfleet.lab.emulator import Routers
 from hopfleet.lab.emulator.drawing import Drawing
-from hopfleet.lab.simulator import Incident, Mishap
+from hopfleet.lab.emulator.tables import Source
+from hopfleet.lab.simulator import Conditions, Incident, Mishap
 from hopfleet.lab.simulator.watch import Watch
 from hopfleet.monitor.charts import Chart
+from hopfleet.monitor.wires import Wires
 from hopfleet.shard.dispatcher import Dispatcher
-from tests.monitor.scenes import FOR_GOOD_S, Scene
+from tests.monitor.scenes import FOR_GOOD_S, Scene, Sketch
 
 
 def hold_up(monkeypatch, vantage):
@@ -55,6 +59,85 @@ def test_a_pause_makes_no_vantage_late(spares):
     for watch.is_paused, seconds in (False, 5), (True, 30), (False, 10):
         for _ in range(seconds):
             assert not watch.run(1) and not watch.monitor.unwatched
+
+
+def into_a_loopback():
+    drawing = Drawing(access="gw# up# A").link("A B C").sites("C e# last#", 3, 2)
+    drawing.reroute("A B", "A X Y B", FOR_GOOD_S).set("A X Y", inventory=1)
+    return drawing.set("B", source=Source.LOOPBACK)
+
+
+def detour(monkeypatch, vantages):
+    """Whichever are in this set go round the link from A to B."""
+    draft, sketch = Routers.draft, Sketch(into_a_loopback())
+    around = Routers(sketch.network.without_link(sketch.link("A B")), 0)
+    monkeypatch.setattr(
+        Routers, "draft", lambda own, *it: draft(around if it[0] in vantages else own, *it)
+    )
+
+
+def keep_witnesses(monkeypatch, is_kept):
+    def find_them(self):
+        find(self)
+        self.witnesses["hop"] *= is_kept(self.witnesses)
+
+    find = Wires._find_witnesses
+    monkeypatch.setattr(Wires, "_find_witnesses", find_them)
+
+
+def away(vantage, at_s, mishap=Mishap.CRASH):
+    return Conditions(incidents=(Incident(at_s, mishap, "agent", vantage, 100),))
+
+
+@pytest.mark.parametrize("mishap", [Mishap.CRASH, Mishap.MUTE])
+def test_a_link_is_unwatched_while_its_only_vantage_is_away(mishap, tmp_path, monkeypatch):
+    """The others pass both its routers, and hear the same address from the far one."""
+    detour(monkeypatch, {1, 2})
+    watch = (scene := Scene(into_a_loopback(), tmp_path)).watch(conditions=away(0, 5, mishap))
+    assert not scene.told(watch.run(95))
+    assert watch.monitor.unwatched_links == 3, "it, and those from the gateway to A"
+    assert not (watch.run(40) or watch.monitor.unwatched_links)
+    watch.change(scene.fail("A B"))
+    assert scene.told(watch.run(60)) == ["link_down A B"]
+
+
+def test_pairs_that_must_cross_a_link_into_a_loopback_stand_in(tmp_path, monkeypatch):
+    detour(monkeypatch, {2})
+    keep_witnesses(monkeypatch, lambda witnesses: witnesses["vantage"] != 1)
+    scene = Scene(into_a_loopback(), tmp_path)
+    (watch := scene.watch(conditions=away(0, 0))).change(scene.fail("A B"))
+    assert scene.told(watch.run(90)) == ["link_down A B"]
+
+
+def left_to_one_vantage(tmp_path, monkeypatch, choose):
+    """All others leave the link, and then that one is away. Return the events of links."""
+    detour(monkeypatch, turned := set())
+    wires = Chart((scene := Scene(into_a_loopback(), tmp_path)).job, scene.map).wires
+    (wire,) = (it for it in range(len(wires)) if scene.names([wires.link(it).far]) == "B")
+    last = choose([each.vantage for each in wires.flow_hops(wire)])
+    watch = scene.watch(conditions=away(last, 20))
+    turned.update({0, 1, 2} - {last})
+    return [it for it in scene.told(watch.run(90)) if it.startswith("link")]
+
+
+def test_flows_that_are_known_to_have_left_a_link_do_not_stand_in(tmp_path, monkeypatch):
+    def two(witnesses):
+        """Each wire's first, and one of another vantage."""
+        places, vantages = np.arange(witnesses.shape[1]), witnesses["vantage"]
+        is_other = (witnesses["hop"] > 0) & (vantages != vantages[:, :1])
+        return (places == 0) | (places == is_other.argmax(axis=1)[:, None])
+
+    keep_witnesses(monkeypatch, two)
+    assert not left_to_one_vantage(tmp_path, monkeypatch, lambda vantages: vantages[1])
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue: A link that only an absent vantage still crosses",
+)
+def test_flows_that_have_left_a_link_unseen_do_not_show_it_down(tmp_path, monkeypatch):
+    assert not left_to_one_vantage(tmp_path, monkeypatch, lambda vantages: vantages[0])
 
 
 def without_agent(watch, directory, vantage):

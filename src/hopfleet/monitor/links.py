@@ -229,11 +229,11 @@ class Links:
 
     def _stand_ins(self, wire: int) -> list[FlowHop]:
         """For witnesses that are blocked or away: flows whose paths have no branch beside it, or
-        else the same vantages' toward prefixes that are routed alike."""
-        wires, baseline = self._wires, self._wires.baseline
-        far, listing = baseline.address(wires.far.item(wire)), self._listing(wire)
-        sure = [it for it in listing if far in baseline.sure(baseline.listed(it)).values()]
-        return sure or stand_ins.across(wires, self._asker, wire, wires.flow_hops(wire))
+        else the same vantages' toward prefixes that are routed alike. Once flows have left a
+        wire, neither they nor the map tell who crosses it."""
+        wires, listing = self._wires, [] if self._lapsed.get(wire) else self._listing(wire)
+        sure = [it for it in listing if stand_ins.must_cross(wires, wire, it)]
+        return sure or stand_ins.across(wires, self._asker, wire, self._standing(wire))
 
     def _standing(self, wire: int) -> list[FlowHop]:
         return [

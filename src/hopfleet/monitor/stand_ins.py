@@ -27,6 +27,18 @@ def across(wires: Wires, asker: Asker, wire: int, flow_hops: Iterable[FlowHop]) 
     return asker.present(filter(None, chosen))
 
 
+def must_cross(wires: Wires, wire: int, flow_hop: FlowHop) -> bool:
+    """Whether its pair's path has no way but that wire. All ways into a loopback end in one
+    address, so the hop before must be the wire's near router, on every branch."""
+    baseline, far = wires.baseline, wires.far.item(wire)
+    listed = baseline.listed(flow_hop)
+    if baseline.address(far) not in baseline.sure(listed).values():
+        return False
+    before = listed[far] - 1 - wires.gap.item(wire)
+    nears = {baseline.router.item(id) for id, hop in listed.items() if hop == before}
+    return not wires.is_shared[wire] or nears == {wires.upstream.item(wire)}
+
+
 def is_everyones(baseline: Baseline, event: Event | None) -> bool:
     """Whether all vantages have lost it, then and now. Only then may one stand in for another."""
     return bool(event and event.vantages >= max(event.of_vantages, len(baseline.sender)))
