@@ -12,7 +12,7 @@
 ## Cause
 While none of a wire's witnesses can be asked, other vantages' pairs stand in (`Links._stand_ins`). They counted if their path had no branch at the far address, and had the near router anywhere.
 But every way into a loopback ends in one address. Some of those pairs came by another router, and met the near one only afterwards. For others it was one branch of several.
-Before the fix, a wire was taken for lost 14 times in that run. All ended in an address with several ways in, and only stand-ins had testified. Later checks or rivals kept nine from an event.
+Before the fix, a wire was taken for lost 15 times in that run. All ended in an address with several ways in, and only stand-ins had testified. Later checks or rivals kept ten from an event.
 After it, no wire was taken for lost under the second set of faults. That was not counted for the first.
 
 ## Fix
