@@ -55,6 +55,14 @@ def test_the_list_follows_the_branch_that_the_pairs_own_flows_took(tmp_path):
     assert path_of(sketch.build(tmp_path), 1, 2).split()[3] == "3"
 
 
+def test_a_reply_before_a_detour_places_no_silence_that_a_later_one_avoids(tmp_path):
+    """From router 2 the tree's steps lead to a silence at hop 4 or 5, but from 3 only to hop 4."""
+    sketch = forked(SHORT, LONG)
+    sketch.hop(1, 1, 2, 2)
+    sketch.hop(1, 1, 3, 3)
+    assert path_of(sketch.build(tmp_path), 1, 1) == "11 2! 3|20 * 6 7|6"
+
+
 def test_its_trees_steps_place_no_silence_where_a_pair_met_a_stranger(tmp_path):
     sketch = forked(SHORT, SHORT)
     sketch.hop(1, 1, 2, 2)

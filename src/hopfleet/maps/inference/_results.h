@@ -162,6 +162,10 @@ static void place_silences(const Pair *p, const Graph *graph, Results results[3]
             if (n != BASE || holds(graph->nodes, node_of(ix, LOW(sighting))))
                 push(&shared, sighting);
         results[n].placed |= silences_around(p, n == BASE ? shared : results[n].heard, n == BASE);
+        /* An early reply leaves open branches that a later one shows its flow did not take. */
+        if (results[n].placed & results[n].avoided)
+            results[n].placed &=
+                ~results[n].avoided | results[n].shown | silences_next(p, results[n].heard);
         Columns first = first_turn(ix, toward[n], results[n].heard);
         results[n].placed &= first, results[n].missed &= first;
     }
