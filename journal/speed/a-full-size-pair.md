@@ -12,7 +12,7 @@ It was not void: the emulator was 234 ms behind at most. It ended by itself, and
 
 [The round before](the-first-full-size-pass.md) passed both gates, on another seed, and one on separate machines had four such hops. So one pass does not show that a full-size round passes: what happens once in 40,000 paths decides it.
 
-The map said two more things that no gate judges. It called four routers `dropping` that had dropped nothing. And since some traced prefix had lost its paths in the close, it named all 600 vantages as `lost_paths`.
+The map said two more things that no gate judges. It [called four routers `dropping`](../bugs/balancer-near-a-vantage-passed-for-drops.md) that had dropped nothing. And since some traced prefix had lost its paths in the close, it named all 600 vantages as `lost_paths`.
 
 | | minutes | how it is counted |
 |---|--:|---|

@@ -194,6 +194,38 @@ def test_misses_behind_a_per_packet_balancer_need_a_limit(tmp_path, is_per_packe
     assert [short(each.router) for each in map_.manifest.loads if each.dropping] == [3] * drops
 
 
+@pytest.mark.parametrize(
+    ("wavering", "steady", "vantage", "rates", "drops"),
+    [
+        (3, 0, 0, [], False),
+        (3, 0, 0, [2], True),
+        (3, 0, 1, [], True),
+        (2, 0, 0, [], True),
+        (3, 12, 0, [], True),
+    ],
+    ids=["near the vantage", "limit learned", "near another", "near two origins", "mostly steady"],
+)
+def test_a_balancer_near_a_vantage_is_on_ways_that_do_not_show_it(
+    tmp_path, wavering, steady, vantage, rates, drops
+):
+    """Toward the first origin, only router 3 ever answers the repeats. It is beside a silent one,
+    so uneven branches show only toward other origins."""
+    prefixes = 1 + wavering + steady
+    sketch = Sketch(prefixes, vantages=2, asns=list(range(1, prefixes + 1)))
+    sketch.route(0, 0, [1, 2, 3, None, 9], time=1.7e9)
+    for n in range(80):
+        sketch.hop(0, 0, 3, None if n % 4 else 3, time=1.7e9 + n / 10, wait_s=1)
+    for prefix in range(1, prefixes):
+        sketch.route(vantage, prefix, [1, 2, 5, 6, 100 + prefix], time=1.7e9)
+        for responder in None, 5 if prefix <= wavering else 6:
+            sketch.hop(vantage, prefix, 4, responder, time=1.7e9, wait_s=1)
+    for rate in rates:
+        sketch.add("limits", 3, LimitKind.TOTAL, rate, 0)
+    map_ = sketch.build(tmp_path)
+    assert counts(map_)[3] == (21 + 60 * drops, 21)
+    assert [short(each.router) for each in map_.manifest.loads if each.dropping] == [3] * drops
+
+
 @pytest.fixture(scope="module")
 def half_silent_loop(tmp_path_factory):
     """A round behind uneven per-packet branches, and the loads that its status showed."""

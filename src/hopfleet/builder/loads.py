@@ -42,9 +42,11 @@ TWIN_S = 30.0  # further apart, a route or an uplink may have failed between two
 LOSSY = 4  # times the median vantage's share of misses
 UNEXPLAINED = 0.1  # of those, at routers that had not just answered it
 REFILL_MS, EARLY_MS = 1500, 50  # what "just" is; and by how much two slots may be out of order
+WAVERING_LEAST, WAVERING_SHARE = 3, 0.25  # of a vantage's ways with misses: then all are in doubt
 ROWS_PER_TASK = 1 << 21
 _ERRORS = (Outcome.TIME_EXCEEDED, Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG)
 _AFTER_THE_FACT = (Outcome.LATE, Outcome.COPY)
+_VANTAGE_BITS = 16  # of a way, below its origin
 _MS_BITS = 36  # of a key, below its router. The clock may wrap: only differences count
 _SHIFT = _MS_BITS + 1
 
@@ -94,7 +96,7 @@ class Requests:
         expired = heard[outcome[heard] == Outcome.TIME_EXCEEDED]
         refusal = _twins(near[outcome[near] == Outcome.UNREACHABLE], silent, flows.take, time)
         origin = self._origins[np.minimum(to_numpy(hops["prefix"]), len(self._origins) - 1)]
-        ways = origin.astype(np.int64) << 16 | vantage
+        ways = origin.astype(np.int64) << _VANTAGE_BITS | vantage
         rows = expired[among(ways[expired], ways[silent[(twin != NONE) | (refusal != NONE)]])]
         wavering = _wavering(ways[rows], hashed(flows[rows], hop[rows]), sender[rows])
         is_passed = among(ways[silent], wavering) & _are_beyond(ways, hop, sender, expired, twin)
@@ -124,7 +126,8 @@ class Requests:
         for each source explain that: such a bucket is empty only just after its own answers."""
         keys, vantage, ways = map(np.concatenate, zip(*self._misses, strict=True))
         kept = is_router[keys >> _SHIFT]  # a host has one limit for many addresses
-        is_sure = ~among(ways, np.concatenate(self._wavering))
+        wavering = distinct(np.concatenate(self._wavering))
+        is_sure = ~among(ways, wavering) & ~_are_unsteady(ways, wavering, self._vantages)[vantage]
         kept &= is_sure | np.isin(router[keys >> _SHIFT], router[has_limit])
         keys, vantage = keys[kept], vantage[kept]
         missed = np.bincount(vantage, minlength=self._vantages)
@@ -177,6 +180,16 @@ def _wavering(ways: Array, probes: Array, senders: Array) -> Array:
     order = probes.argsort()
     ways, probes, senders = ways[order], probes[order], senders[order]
     return distinct(ways[1:][(probes[1:] == probes[:-1]) & (senders[1:] != senders[:-1])])
+
+
+def _are_unsteady(missing: Array, wavering: Array, vantages: int) -> Array:
+    """By vantage, whether so many of its ways waver that the balancer may lie before they part.
+    Its other ways need not show it: next to a silent router, a hop has only one address."""
+    wavers, tried = (
+        np.bincount(ways % (1 << _VANTAGE_BITS), minlength=vantages)
+        for ways in (wavering, np.union1d(missing, wavering))
+    )
+    return np.asarray(wavers >= np.maximum(WAVERING_LEAST, WAVERING_SHARE * tried))
 
 
 def _are_beyond(ways: Array, hop: Array, sender: Array, expired: Array, twins: Array) -> Array:
