@@ -122,6 +122,7 @@ Each entry gives a problem, the options that were tried, and their figures at th
 - [Three times the job](speed/three-times-the-job.md)
 - [Fewer probes: 96 small rounds against the release](speed/fewer-probes-panel.md)
 - [A second panel: 78 small rounds against the release](speed/second-panel.md)
+- [A third panel: two medium rounds and 64 small ones](speed/third-panel.md)
 - [Rejected ideas](rejected/time-and-scale.md)
 
 ## The fleet
