@@ -56,7 +56,7 @@ Seeds 1101 to 1132 of that small size, with all the changes together. Eight `pla
 
 Why three rounds missed the gate for last hops is unknown. The gain is smaller than the first few seeds suggested.
 
-**Lending places made two `field` rounds eight times as long.** Probes that a router with a limit on Unreachables may refuse go one by one, since the first often shows that the others are free. With places lent, 780 probes of the sample were booked at that limit before the first had gone. If such probes keep their places, those rounds take 318 and 509 s for 1,802 and 2,661.
+**Lending places made two `field` rounds eight times as long.** Probes that a router with a limit on Unreachables may refuse go one by one, since the first often shows that the others are free. With places lent, 780 probes of the sample were booked at that limit before the first had gone. If such probes keep their places, those rounds take 318 and 509 s for 1,802 and 2,661. With that change (dccc265e), the three `internet` rounds that had missed the gate for last hops each traced all 150 targets. That may be only a redraw: the other seeds did not run again.
 
 ## Tried, and not kept
 
