@@ -21,6 +21,8 @@ from hopfleet.planner.last_hops.stops import Stops
 from hopfleet.planner.last_hops.views import Views
 from hopfleet.planner.probing import Flow, Unsent
 
+SIDE_BY_SIDE = 3  # replies that are asked for between silences; slots may come out of order
+
 
 class Appeals:
     """`ends` are a predecessor's, like `saved`."""
@@ -35,6 +37,7 @@ class Appeals:
         self._read(saved)
         context.prober.subscribe(self._read)
         self._passed: dict[Hashable, tuple[int, End, int]] = {}  # a prefix, its end, and by whom
+        self._passers: dict[int, Flow] = {}  # by prefix, the last that went past a dark end
         for row in saved["passed"].to_pylist() if "passed" in saved else ():
             if end := ends.get(prefix := row["prefix"]):
                 self._passed[self._place(prefix, end)] = prefix, end, row["vantage"]
@@ -64,6 +67,8 @@ class Appeals:
             if (place := self._place(flow.prefix, end)) not in self._passed:
                 self._context.prober.note("passed", flow.prefix, flow.vantage)
             self._passed[place] = flow.prefix, end, flow.vantage
+            if end.ending is Ending.DARK and reply.outcome is Outcome.TIME_EXCEEDED:
+                self._passers[flow.prefix] = flow
 
     def forget(self, prefixes: Container[int]) -> None:
         """These are traced again."""
@@ -94,6 +99,8 @@ class Appeals:
                     is_stop = is_new and await self._pass({prefix: end}, {vantage})
                     moved = others * is_stop
                 fallen.update(moved)
+                if not moved and (passer := self._passers.pop(prefix, None)):
+                    await self._ask_side_by_side(end, passer)
 
         async def ask_latecomers(case: tuple[dict[int, End], set[int]]) -> None:
             ends = {p: end for p, end in case[0].items() if context.ends.get(p) == end}
@@ -109,6 +116,26 @@ class Appeals:
             most = min(len(context.unasked), constants.WIDEST_WINDOW)
             await self._tasks.each(context.unasked, ask_latecomers, most)
         return fallen
+
+    async def _ask_side_by_side(self, end: End, other: Flow) -> None:
+        """The end's flow still stops where another went on. Only silences right before and after
+        that one's reply show the builder a branch to a silent router, not a route that flaps."""
+        context, prober = self._context, self._context.prober
+        replies = [k for k in other.results.values() if k.outcome is Outcome.TIME_EXCEEDED]
+        met = [each.hop_limit for each in replies if each.responder == end.last_hop]
+        if not (met and end.last_hop and {end.vantage, other.vantage} <= {*prober.alive}):
+            return
+        reply = max(replies, key=lambda each: each.hop_limit)
+        own, like = context.flows.steady(end.vantage, other.prefix, 0), ("census", "beside")
+        probe = own.method, own.target, own.number, end.hop
+        own.results[end.hop] = Result(0, *probe, Outcome.TIME_EXCEEDED, end.last_hop)
+        hop, asked = end.hop + reply.hop_limit - max(met), []
+        for _ in range(SIDE_BY_SIDE):
+            asked.append(prober.probe(own, hop, [], like))
+            asked.append(prober.probe(other, reply.hop_limit, [(reply.responder, 1.0)], like))
+        asked.append(prober.probe(own, hop, [], like))
+        for each in asked:
+            await each
 
     async def _find_falsely_dark(self) -> set[int]:
         context, vantages = self._context, self._context.vantages
