@@ -15,6 +15,7 @@ Measured at b48c4a79, in virtual time:
 
 Each flapping round traced all targets whose routes held still, and published no false fact.
 
-The mark is gone, and the test's seeds and limits are as they were. But three of four other seeds take over four times as long, so [the known issue](../../docs/known-issues.md) stays. Its expected failure is now the case of killed shards alone.
+So the mark was removed, though three of four other seeds took over four times as long. Which change had moved the two seeds was not sought.
 
-Which change moved the two seeds was not sought. Any that redraws the flows may move them back.
+The next change to the planner, [side-by-side probes at a dark end](silent-branch-left-an-end-unstable.md), took seed 12 to 4.5 times, with all targets traced and no false fact. One run cannot tell a cost from a redraw.
+The mark is back, the test is as it was, and [the known issue](../../docs/known-issues.md) stays.

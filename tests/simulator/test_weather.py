@@ -62,7 +62,7 @@ def traced_share(result):
         weather.flapping_agents,
         pytest.param(weather.killed_shards, marks=SLOW),
         weather.lossy_links,
-        weather.flapping_routes,
+        pytest.param(weather.flapping_routes, marks=SLOW),
     ],
 )
 def test_a_round_ends_within_four_times_a_calm_ones_time(play, trouble):
